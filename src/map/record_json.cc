@@ -95,6 +95,8 @@ constexpr ItemField<fb::Agent> kAgentFields[] = {
     {{"public_key", kString, "In base64"}, write_member<&fb::Agent::public_key>},
     {{"rack", kString, "As given to agent.add. A host with daemons is in their rack", kOptional},
      write_member<&fb::Agent::rack>},
+    {{"needs_session_proofs", kBoolean, "It must show each daemon's signed hello; absent otherwise", kOptional},
+     write_member<&fb::Agent::needs_session_proofs>},
 };
 
 constexpr ItemField<fb::RequiredFeature> kRequiredFeatureFields[] = {

@@ -5,19 +5,23 @@ import contextlib
 import hashlib
 import os
 import struct
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from harness import wait_until
 from harness.agents import Host
-from harness.known_issues import is_reached_within
+from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.relay_connection import Credentials, get_public_key
 from harness.scripted_replica import get_message_type
 from harness.signed_hello import SignedConnection, send_relay_hello
 from harness.subscribers import boot_daemon, create_daemon, encode_public_key, grant_client, send_hello
 from harness.tokens import create_token
+from harness.upgrades import finalize_upgrade, replace_program, switch_module
 
 REQUESTS_PER_SECOND = 10_000
 REQUEST_BURST = 20_000
@@ -60,6 +64,11 @@ def make_proof(signing_key, instance_id, agent_key=AGENT_KEY):
     message = b"clustermap attachment v1" + challenge + b"socket\n" + hello
     signature = Ed25519PrivateKey.from_private_bytes(signing_key).sign(message)
     return {"nonce": b"nonce", "socket_id": b"socket", "signed_hello": {"hello": hello, "signature": signature}}
+
+
+def encode_empty_reports(count):
+    payload = get_message_type("SubscriberRequest")(report={}).SerializeToString()
+    return (struct.pack("<I", len(payload)) + payload) * count
 
 
 def is_daemon_up(cluster):
@@ -136,6 +145,35 @@ def test_enrolled_agent_without_proofs_is_refused_only_on_a_host_with_daemons(cl
         assert agent.receive_event().disconnect.code == "unsupported_version"
 
 
+@pytest.mark.parametrize("is_removal", [True, False], ids=["removal", "key_replacement"])
+def test_undo_restores_an_enrolled_agent_with_its_need_for_proofs(cluster, is_removal):
+    daemon = create_daemon(cluster, 0, host="storage")
+    enroll_agent(cluster, "storage", AGENT_PUBLIC_KEY)
+    cluster.members[0].get("/v1/agents?consistency=linearizable")  # Waits for the seal.
+    command = {"type": "agent.remove"} if is_removal else {"type": "agent.add", "public_key": encode_public_key(daemon)}
+    log_index = cluster.apply_command(command | {"host": "storage"})["log_index"]
+    Clustermapctl(cluster).run_command(f"undo {log_index} --yes")
+    with connect_as_agent(cluster) as agent:
+        assert agent.receive_event().disconnect.code == "unsupported_version"
+
+
+@mark_known_issue("release 0.4 has the same record format, so a rollback to it checks no record")
+@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY")
+def test_rollback_is_rejected_while_an_agent_needs_proofs(create_cluster):
+    old_program = str(Path(os.environ["CLUSTERMAP_RELEASE_DIRECTORY"]).absolute() / "bin/clustermapd")
+    if not subprocess.check_output([old_program, "--version"], text=True).startswith("clustermapd 0.4."):
+        pytest.skip("needs release 0.4")
+    cluster = create_cluster(old_program, member_count=1)
+    (member,) = cluster.members
+    replace_program(member, "clustermapd")
+    switch_module(member)
+    create_daemon(cluster, 0, host="storage")
+    enroll_agent(cluster, "storage", AGENT_PUBLIC_KEY)
+    status = finalize_upgrade(member, rollback=True)["status"]
+    assert status in ("applied", "rejected")
+    check_promise(status == "rejected", "the rollback was applied, although release 0.4 ignores needs_session_proofs")
+
+
 @pytest.mark.parametrize("is_relay", [True, False], ids=["rack_relay", "enrolled_agent"])
 def test_restricted_node_cannot_block_a_required_feature(cluster, is_relay):
     """Its hello, its sessions and its daemon's boot all declare no feature."""
@@ -162,9 +200,8 @@ def test_restricted_node_cannot_block_a_required_feature(cluster, is_relay):
 
 def test_request_rate_limit_of_a_rack_relay_covers_all_of_its_connections(cluster):
     relay = cluster.add_relay("a0", rack="rack0")
-    payload = get_message_type("SubscriberRequest")(report={}).SerializeToString()
     batch_size = REQUEST_BURST - 100
-    frames = (struct.pack("<I", len(payload)) + payload) * batch_size
+    frames = encode_empty_reports(batch_size)
     start_time = time.monotonic()
     accepted_count = 0
 
@@ -180,3 +217,15 @@ def test_request_rate_limit_of_a_rack_relay_covers_all_of_its_connections(cluste
     is_exceeded = is_reached_within(exceeds_limit, 20)
     assert accepted_count > 0
     assert not is_exceeded, f"{accepted_count} requests were accepted in {time.monotonic() - start_time:.1f} s"
+
+
+def test_connections_of_a_rack_relay_that_together_exceed_the_limit_are_delayed_and_stay_open(cluster):
+    relay = cluster.add_relay("a0", rack="rack0")
+    # At least two of them reach the same relay process.
+    connection_count = len(cluster.members[0].find_process_ids("relay")) + 1
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(connect_as_relay(relay, "a0")) for _ in range(connection_count)]
+        for connection in connections:
+            connection.socket.sendall(encode_empty_reports(REQUEST_BURST - 100))
+        for connection in connections:
+            assert connection.request_confirmation().nonce != 0

@@ -330,6 +330,7 @@ class AgentAdd(TypedDict):
     host: str
     public_key: str
     rack: NotRequired[str]
+    needs_session_proofs: NotRequired[bool]
     if_not_removed_after: NotRequired[int]
     if_version: NotRequired[int]
     force: NotRequired[bool]

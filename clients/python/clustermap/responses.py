@@ -129,6 +129,7 @@ class Agent(TypedDict):
     host: str
     public_key: str
     rack: NotRequired[str]
+    needs_session_proofs: NotRequired[bool]
     version: int
     state: NotRequired[Literal["current", "lagging", "stale", "silent", "disconnected", "unknown"]]
     epoch: NotRequired[int | None]

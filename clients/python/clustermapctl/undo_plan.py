@@ -35,7 +35,7 @@ _IRREVERSIBLE_TYPES = {
 }
 # The command that writes a whole record, and the fields of the item that it takes besides the identity.
 _WRITE_COMMANDS = {
-    "agent": ("agent.add", "public_key rack"),
+    "agent": ("agent.add", "public_key rack needs_session_proofs"),
     "attribute": ("attribute.set", "value"),
     "blocklist": ("blocklist.add", ""),
     "client": ("client.grant", "public_keys pools sections"),

@@ -14,6 +14,10 @@ Status add_agent(Transaction& transaction, const Command& command) {
   agent.rack = command.fields.get_text("rack", previous == nullptr ? "" : map::to_view(previous->rack()));
   const bool keeps_key = previous != nullptr && map::to_view(previous->public_key()) == public_key;
   agent.needs_session_proofs = keeps_key ? previous->needs_session_proofs() : command.caller.role == Role::kEnroller;
+  // An enroller must not change an existing agent.
+  if (command.caller.role != Role::kEnroller && command.fields.get_number("needs_session_proofs") != 0) {
+    agent.needs_session_proofs = true;
+  }
   RETURN_IF_ERROR(check_record_version<fb::Agent>(transaction, command, key));
   RETURN_IF_ERROR(check_removal_condition(transaction, command, key));
   RETURN_IF_ERROR(check_spelling(command, "host"));
@@ -40,6 +44,7 @@ constexpr Field kAgentFields[] = {
     {"rack", kNameOrEmpty,
      "The rack whose relays it prefers; empty for none (default: unchanged). A host with daemons is in their rack",
      kOptional},
+    {"needs_session_proofs", kBoolean, "Restrict the agent as if an enroller had added its key", kOptional},
     kRemovalCondition};
 
 constexpr CommandType kAgentTypes[] = {
