@@ -11,6 +11,10 @@ daemon had never held it.
 it has for the guards. A set cannot serve if it has no unconfirmed down daemon, or 3 s after one of its daemons has confirmed,
 because its primary needs that daemon's lease.
 
+A model testing this fix replaced one daemon of a cut-off set. Its successor's confirmation exempted the PG, while the replaced
+process still granted leases, and a fenced instance wrote after the barrier. A confirmation now counts only if the daemon has
+not booted since the PG's last report of peering. So a restart of that daemon also ends the exemption.
+
 **What remains.** That knowledge is in the leader's memory. A PG that has not peered under the current leader, or since its
 creation, fails the barrier as before. Closing that needs past intervals from the stored epochs, which may be trimmed.
 

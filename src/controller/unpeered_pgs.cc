@@ -11,21 +11,25 @@ constexpr size_t kMaxFormerActingSetCount = 64;
 
 enum class ActingSetState : uint8_t { kStopped, kLeased, kMayServe };
 
-// A primary needs a lease from every acting daemon, and one from a confirmed daemon carries the barrier's epoch.
-ActingSetState get_state(const map::DaemonList& acting_set, const pb::ControllerQuery::Peering& query) {
-  const auto contains_any = [&](const auto& ids) {
-    return std::ranges::any_of(acting_set,
-                               [&](auto id) { return id && std::ranges::binary_search(ids, uint32_t{*id}); });
+// A primary needs a lease from every acting daemon, and one from a confirmed process carries the barrier's epoch. A
+// process that booted after `report_epoch` may be the successor of the one that grants those leases.
+ActingSetState get_worst_state(const std::vector<map::DaemonList>& acting_sets, EpochNumber report_epoch,
+                               const RecordReader& records, const pb::ControllerQuery::Peering& query) {
+  const auto is_unconfirmed = [&](std::optional<DaemonId> id) {
+    return id && std::ranges::binary_search(query.unconfirmed_ids(), uint32_t{*id});
   };
-  if (query.unconfirmed_ids().empty()) return ActingSetState::kMayServe;
-  if (!contains_any(query.unconfirmed_ids())) return ActingSetState::kStopped;
-  return contains_any(query.confirmed_ids()) ? ActingSetState::kLeased : ActingSetState::kMayServe;
-}
-
-ActingSetState get_worst_state(const std::vector<map::DaemonList>& acting_sets,
-                               const pb::ControllerQuery::Peering& query) {
+  const auto is_confirmed = [&](std::optional<DaemonId> id) {
+    if (!id || !std::ranges::binary_search(query.confirmed_ids(), uint32_t{*id})) return false;
+    const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(*id));
+    return daemon != nullptr && daemon->up() && daemon->up_from_epoch() <= report_epoch;
+  };
   ActingSetState state = ActingSetState::kStopped;
-  for (const map::DaemonList& acting_set : acting_sets) state = std::max(state, get_state(acting_set, query));
+  for (const map::DaemonList& acting_set : acting_sets) {
+    if (query.unconfirmed_ids().empty()) return ActingSetState::kMayServe;
+    if (std::ranges::none_of(acting_set, is_unconfirmed)) continue;
+    if (std::ranges::none_of(acting_set, is_confirmed)) return ActingSetState::kMayServe;
+    state = ActingSetState::kLeased;
+  }
   return state;
 }
 
@@ -39,7 +43,7 @@ void UnpeeredPgTracker::update_pgs(const StatusTable& table, std::span<const Pla
       if (report.state == pb::DaemonNotice::PgStatus::INACTIVE && report.complete_ids.empty()) continue;
       Pg& pg = pgs_[id];
       pg.peered_epoch = std::max(pg.peered_epoch, report.epoch);
-      if (report.epoch >= pg.first_epoch) pg = {report.epoch, report.epoch};
+      if (report.epoch >= pg.first_epoch) pg = {report.epoch, report.epoch, report.epoch};
     }
   }
   const GuardedRecords records(versions.back().sections);
@@ -74,7 +78,8 @@ pb::ControllerAnswer::UnpeeredPgs UnpeeredPgTracker::find_unpeered_pgs(const Sta
       const bool is_known = entry != pgs_.end();
       if (is_known && entry->second.peered_epoch >= query.epoch()) continue;
       const ActingSetState state =
-          is_known ? get_worst_state(entry->second.former_acting_sets, query) : ActingSetState::kMayServe;
+          is_known ? get_worst_state(entry->second.former_acting_sets, entry->second.report_epoch, records, query)
+                   : ActingSetState::kMayServe;
       answer.set_has_leased_pg(answer.has_leased_pg() || state == ActingSetState::kLeased);
       if (state != ActingSetState::kMayServe) continue;
       answer.set_count(answer.count() + 1);

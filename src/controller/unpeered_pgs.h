@@ -22,6 +22,7 @@ class UnpeeredPgTracker {
   struct Pg {
     EpochNumber first_epoch = 0;
     EpochNumber peered_epoch = 0;  // Of the latest report in the table that shows it as peered, or 0.
+    EpochNumber report_epoch = 0;  // Of the report since which `former_acting_sets` were collected.
     std::vector<map::DaemonList> former_acting_sets{};
   };
 

@@ -1,10 +1,12 @@
 """Barriers while a PG cannot peer."""
 
 import contextlib
+import copy
 
 import pytest
 
 from harness import wait_until
+from harness.agents import create_key_file
 from harness.known_issues import check_promise, mark_known_issue
 from object_store.store import POOL_NAME, SETTINGS, Store
 from object_store.test_store_fencing import (
@@ -17,6 +19,14 @@ from object_store.test_store_fencing import (
 )
 
 NEW_LEADER = mark_known_issue("a new leader does not know the former acting sets of a PG that was already blocked")
+
+
+def wait_for_decided_barrier(store, epoch):
+    def get_decided_barrier():
+        barrier = request_barrier(store, epoch, 6000)
+        return barrier if barrier["reached"] or barrier["pending_pgs"] else None
+
+    return wait_until(get_decided_barrier, "the confirmations of all up daemons")
 
 
 @pytest.mark.parametrize("restarts_member", [False, pytest.param(True, marks=NEW_LEADER)])
@@ -41,12 +51,7 @@ def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluste
         mark_daemons(store, "daemon.mark_down", [unrelated_daemon])
         assert get_acting_daemons(store) == acting_daemons
         epoch = store.apply_command("blocklist.add", client="vm", instance_id="second")
-
-        def get_decided_barrier():
-            barrier = request_barrier(store, epoch, 6000)
-            return barrier if barrier["reached"] or barrier["pending_pgs"] else None
-
-        barrier = wait_until(get_decided_barrier, "the confirmations of all up daemons")
+        barrier = wait_for_decided_barrier(store, epoch)
         assert barrier["pending_pgs"] in ([], [{"pool": POOL_NAME, "pg": 0}])
         check_promise(barrier["reached"], f"the barrier failed: {barrier}")
 
@@ -66,3 +71,24 @@ def test_barrier_outlasts_the_lease_of_a_cut_off_primary_whose_successor_cannot_
                 write_until_acknowledged(primary, "fenced")
             assert request_barrier(store, epoch, 30_000)["reached"]
             assert "result" not in primary.send_request(type="get", name=NAME, instance_id="fenced")
+
+
+def test_barrier_does_not_take_a_successor_for_the_replaced_process_of_a_cut_off_acting_set(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+        store.wait_until_clean()
+        daemons = get_acting_daemons(store)
+        successor = copy.copy(daemons[-1])
+        successor.process = successor.agent = None
+        successor.config_file = store.cluster.client_config_file
+        successor.key_file = store.cluster.directory / "new.pem"
+        successor.directory = store.cluster.directory / "successor"
+        successor.port = store.cluster.ports.allocate_ports(2)
+        store.callback(successor.kill)
+        with cut_off_from_map(daemons):
+            epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+            mark_daemons(store, "daemon.mark_down", daemons)
+            public_key = create_key_file(successor.key_file)
+            store.apply_command("daemon.replace", id=successor.id, public_key=public_key, force=True)
+            store.start_daemons([successor])
+            assert wait_for_decided_barrier(store, epoch)["pending_pgs"] == [{"pool": POOL_NAME, "pg": 0}]
