@@ -191,6 +191,14 @@ class FailureReports::ReportGraph {
     return source.get_suspicion() > target.rack->get_suspicion() && !has_fewer_reporters;
   }
 
+  // After two faults at once, a healthy rack can be as suspect as one that is cut off. Their daemons still differ.
+  static bool is_more_widely_reported(const Daemon& reporter, const Daemon& target) {
+    if (reporter.reporting_rack_count < 2) return false;
+    if (reporter.reporting_rack_count != target.reporting_rack_count)
+      return reporter.reporting_rack_count > target.reporting_rack_count;
+    return reporter.reporting_host_count > target.reporting_host_count;
+  }
+
   static void update_suspicions(auto& domains, SuspicionTimes& times, ServiceTime now, const auto& is_suspect) {
     const SuspicionTimes previous_times = std::exchange(times, {});
     for (auto& [name, domain] : domains) {
@@ -207,7 +215,7 @@ class FailureReports::ReportGraph {
     const Rack& source = *reporter.rack;
     const Rack& destination = *target.rack;
     if (&source != &destination) {
-      if (is_more_suspect(source, target)) return std::nullopt;
+      if (is_more_suspect(source, target) || is_more_widely_reported(reporter, target)) return std::nullopt;
       if (source.get_suspicion() > 0 && source.get_suspicion() == destination.get_suspicion()) {
         if (source.is_split() != destination.is_split()) return break_tie(destination.is_split());
         if (source.reaches_peer_rack() != destination.reaches_peer_rack()) return break_tie(source.reaches_peer_rack());

@@ -27,6 +27,8 @@ struct Partition {
   uint32_t extra_host_count = 0;          // Further hosts of the first rack.
   uint32_t peer_rack_count = UINT32_MAX;  // Only the daemons of the first racks have peers.
   bool has_third_peer_rack = false;       // The healthy daemons share a PG with the last daemon, and report its status.
+  bool has_peers_in_own_rack = true;
+  uint32_t hung_daemon_count = 0;  // The last daemons answer no peer, and send only beacons.
 };
 
 void PrintTo(const Partition& partition, std::ostream* stream) { *stream << partition.name; }
@@ -57,11 +59,16 @@ class PartitionTest : public testing::TestWithParam<Partition> {
         }
       }
     }
+    std::erase_if(cut_links, [this](const auto& link) { return is_hung(std::get<0>(link)); });
   }
 
   bool is_isolated(DaemonId id) const { return id < shape.isolated_host_count * shape.daemons_per_host; }
 
+  bool is_hung(DaemonId id) const { return id + shape.hung_daemon_count >= daemons.size(); }
+
   bool is_link_cut(DaemonId id, DaemonId peer_id) const {
+    if (!shape.has_peers_in_own_rack && daemons[id].rack == daemons[peer_id].rack) return false;
+    if (is_hung(id) || is_hung(peer_id)) return true;
     return is_isolated(id) != is_isolated(peer_id) || (shape.are_hosts_cut_apart && is_isolated(id) &&
                                                        id / shape.daemons_per_host != peer_id / shape.daemons_per_host);
   }
@@ -106,7 +113,7 @@ class PartitionTest : public testing::TestWithParam<Partition> {
       tracker.add_notice(entry, now);
     }
     for (const auto& [id, count] : down_counts) {
-      if (daemons[id].up) continue;
+      if (daemons[id].up || is_hung(id)) continue;
       entry.set_daemon_id(id);
       entry.mutable_notice()->mutable_boot()->set_previous_up_from_epoch(daemons[id].up_from_epoch);
       tracker.add_notice(entry, now);
@@ -182,6 +189,39 @@ TEST_P(SymmetricPartitionTest, TheRackWithoutAnUplinkGoesDown) {
 
 INSTANTIATE_TEST_SUITE_P(Shapes, SymmetricPartitionTest,
                          testing::Values(Partition{"LargerRack", 7, 2, 2, 4, 0, 0s, false, false, 2, 2}));
+
+class MultipleFaultTest : public PartitionTest {
+ protected:
+  void expect_only_failed_daemons_down() {
+    run_for(30s);
+    std::map<DaemonId, int> expected_counts;
+    for (DaemonId id = 0; id < daemons.size(); ++id) {
+      if (is_isolated(id) || is_hung(id)) expected_counts[id] = 1;
+    }
+    EXPECT_EQ(down_counts, expected_counts);
+  }
+};
+
+TEST_P(MultipleFaultTest, OnlyTheFailedDaemonsGoDown) { expect_only_failed_daemons_down(); }
+
+INSTANTIATE_TEST_SUITE_P(Shapes, MultipleFaultTest,
+                         testing::Values(Partition{"LargestRackAndOneHost", 3, 2, 1, 5, 0, 0s, false, false, 3,
+                                                   UINT32_MAX, false, true, 1},
+                                         Partition{"LargestRackAndOneHostWithRemotePeers", 3, 2, 2, 5, 0, 0s, false,
+                                                   false, 3, UINT32_MAX, false, false, 2}));
+
+using AmbiguousFaultTest = MultipleFaultTest;
+
+// Expected failure: the controller cannot tell these reports from those of another rack that is cut off.
+TEST_P(AmbiguousFaultTest, OnlyTheFailedDaemonsGoDown) {
+  EXPECT_NONFATAL_FAILURE(expect_only_failed_daemons_down(), "expected_counts");
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, AmbiguousFaultTest,
+                         testing::Values(Partition{"TwoOfThreeHostsWithOnePeerRack", 2, 2, 1, 2, 0, 0s, true, false, 1,
+                                                   UINT32_MAX, false, false},
+                                         Partition{"HungHostsWithOnePeerRack", 2, 2, 1, 0, 0, 0s, false, false, 1,
+                                                   UINT32_MAX, false, false, 2}));
 
 }  // namespace
 }  // namespace clustermap::controller
