@@ -24,10 +24,12 @@ Cost: a barrier within 3 s after such a command waits for the rest of them, unle
 
 An acting set that reached no other daemon was told nothing. We first held that it cannot tell this from a loss of quorum,
 through which serving by peering promises to continue. That was wrong: without quorum, the other daemons still answer. On a
-stale map, a process now serves only under a lease of 2 s from a majority of its map's up daemons, which their heartbeat
-answers renew.
+stale map, a process now serves only under a lease of 2 s from a majority of its map's daemons, which their heartbeat
+answers renew. At first only up daemons counted, and a model testing that got three of seven to serve while two were down. A
+down daemon now counts until it is out.
 
-Cost: without the map service, the PGs of a minority stop, also if all their own daemons are healthy. A stale daemon must
+Cost: without the map service, the PGs of a minority stop, also if all their own daemons are healthy, or the others
+were down before. A stale daemon must
 probe half of the fleet, not only the peers of its PGs. The rule binds the storage system, so one that was written for 0.4 keeps
 the gap.
 

@@ -113,7 +113,7 @@ void Heartbeats::check_not_declared_stopped() const {
     throw std::runtime_error("epoch " + std::to_string(stopped_epoch_) + " declares this process stopped");
   }
   if (is_stale && !reaches_majority(map)) {
-    throw std::runtime_error("the map is stale, and no majority of its up daemons answers heartbeats");
+    throw std::runtime_error("the map is stale, and no majority of its daemons answers heartbeats");
   }
 }
 
@@ -121,7 +121,8 @@ bool Heartbeats::reaches_majority(const ClusterMap& map) const {
   const Duration now = get_boot_time();
   int answer_surplus = 0;
   for (const clustermap::DaemonInfo& daemon : map.list_daemons()) {
-    if (!daemon.is_up) continue;
+    // A down daemon may have returned on the other side of a partition. A new or replaced one has no address.
+    if (!daemon.is_up && (!daemon.is_in || daemon.addresses.empty())) continue;
     const auto answer = answer_expiry_times_.find(daemon.id);
     answer_surplus += daemon.id == own_id_ || (answer != answer_expiry_times_.end() && now < answer->second) ? 1 : -1;
   }

@@ -24,6 +24,15 @@ def restart_daemons(store, daemons):
     store.start_daemons(daemons)
 
 
+def stop_unrelated_daemons(store, acting_daemons, daemon_count):
+    """Returns once `acting_daemons` hold the mark-downs."""
+    daemons = [daemon for daemon in store.daemons if daemon not in acting_daemons][:daemon_count]
+    for daemon in daemons:
+        daemon.kill()
+    mark_daemons(store, "daemon.mark_down", daemons)
+    assert request_barrier(store, store.get_json("/v1/daemons")["epoch"], 50_000)["reached"]
+
+
 @pytest.mark.parametrize(
     "command_type, peer_state",
     [
@@ -32,6 +41,7 @@ def restart_daemons(store, daemons):
         ("daemon.remove", "running"),
         ("daemon.mark_lost", "restarted"),
         ("daemon.mark_lost", "unreachable"),
+        ("daemon.mark_lost", "unreachable_or_down"),
         ("daemon.replace", "unknown_address"),
         pytest.param("daemon.mark_lost", "isolated_majority", marks=MAJORITY_ISOLATION),
     ],
@@ -42,6 +52,8 @@ def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster,
         primary, *_ = daemons = get_acting_daemons(store)
         if peer_state in ("isolated_majority", "unknown_address"):
             daemons += [daemon for daemon in store.daemons if daemon not in daemons][:2]
+        if peer_state == "unreachable_or_down":
+            stop_unrelated_daemons(store, daemons, 3)
         with cut_off_from_map(daemons):
             if peer_state == "restarted":
                 restart_daemons(store, [daemon for daemon in store.daemons if daemon not in daemons])
@@ -50,7 +62,7 @@ def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster,
             assert not request_barrier(store, epoch, 4000)["reached"]
             write_until_acknowledged(primary, "fenced")
             ids = {daemon.id for daemon in daemons}
-            if peer_state in ("unreachable", "isolated_majority"):
+            if peer_state in ("unreachable", "unreachable_or_down", "isolated_majority"):
                 store.network.isolate_daemons(ids)
             if peer_state == "unknown_address":
                 store.network.is_held = lambda call: call.get("sender_id") in ids and call["receiver_id"] not in ids
