@@ -5,7 +5,7 @@ Status: current. Found by a model that listed every promise of 0.4.
 | Discrepancy | Settlement |
 | --- | --- |
 | A write can end as `unknown` | That is what the client knows, not a third outcome. Three bugs kept it from resolving, or resolved it wrongly: [a cancellation](cancellation-rejected-then-applied.md), [dry runs](dry-run-wrote-version-zero.md) and [repeated poison](repeated-poison-was-refused-forever.md) |
-| Results are kept for 5 million commands or 2 GiB | The 2 GiB trim no id. The count is a [known issue](retry-after-trimming.md) |
+| Results are kept for 5 million commands or 2 GiB | The 2 GiB trim no id. An archive now keeps [ids for 30 days](retry-after-trimming.md); keeping them forever would need unlimited disk |
 | Without quorum, an open write may commit later | Unavoidable: a majority may already have accepted it. It is answered `unknown`, never `refused` |
 | The 30 s need intact disks | Fixed for [a lagging member](lagging-member-and-new-peers.md), [its history](history-download-delayed-quorum.md) and [a restore](restore-needed-all-members.md). A suspect disk must not vote |
 | Epochs can decrease across a client's restart | Fixed [with a cache](cache-loses-unsynced-writes.md). Without one it is a [known issue](older-epoch-after-power-loss.md) |

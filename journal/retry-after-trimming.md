@@ -13,7 +13,7 @@ the same contents after two different sets of ids, and must apply a retry again 
 
 ## Fix
 
-The bound gave way. Trimming moves each result to `ResultArchive`, under 12 bytes of the SHA-256 of its principal and id. The
+The bound is now an age, 30 days by default, instead of 7 hours at full load. Trimming moves each result to `ResultArchive`, under 12 bytes of the SHA-256 of its principal and id. The
 row keeps what an answer needs, except a rejection's message, so neither the API nor a client changed.
 
 - Only the leader looks up ids, so members may archive at different times.
@@ -31,7 +31,8 @@ commands. A Bloom filter ends up refusing everything.
 
 With 10 million archived results, a row took 36 bytes, archiving 0.4 µs on the event loop, and the lookup of a new id 3.5 µs
 with a warm page cache. The leader makes that lookup only once results have been trimmed. At 200 commands per second, the
-store and each backup grow by 0.6 GB a day, and a new member downloads all of it. `retained_request_id_days` restores a bound.
+store and each backup grow by 0.6 GB a day, and a new member downloads all of it. The first version kept ids forever by
+default. That broke the promise that everything has a limit, and would have filled all members' disks at the same time.
 
 An old id that is reused for another command now gets `request_id_reused`. Members that each lack part of the archive cannot
 complete it from each other, so they need one that has it, or a restore.

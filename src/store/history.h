@@ -20,7 +20,7 @@ inline constexpr std::array kAllSeries = {Series::kCommands, Series::kResults, S
 
 struct Retention {
   uint64_t result_count = 5'000'000;
-  uint64_t archive_days = INT64_MAX;    // The age up to which trimmed results stay in the ResultArchive.
+  uint64_t archive_days = 30;           // The age up to which trimmed results stay in the ResultArchive.
   uint64_t command_bytes = 2ULL << 30;  // An eighth of this is kept in addition for the reproducers of faults.
   uint64_t epoch_count = 2'500'000;
   uint64_t epoch_bytes = 2ULL << 30;

@@ -6,7 +6,7 @@
 
 namespace clustermap::store {
 
-// Abridged results that have left the audit trail, by a digest of their request key. They answer a retry of any age.
+// Abridged results that have left the audit trail, by a digest of their request key. They answer late retries.
 class ResultArchive {
  public:
   explicit ResultArchive(WriteBuffer& buffer) : buffer_(buffer) {}

@@ -1,5 +1,6 @@
 #include "store/result_archive.h"
 
+#include "store/history.h"
 #include "unit/store/test_store.h"
 
 namespace clustermap::store {
@@ -16,7 +17,7 @@ TEST(ResultArchiveTest, CompactionDeletesOnlyExpiredResults) {
     result.set_timestamp_ms(day * kDayMs);
     archive.add_result(std::to_string(day), result);
   }
-  archive.expire_results(20'011 * kDayMs, /*day_count=*/10);
+  archive.expire_results(20'031 * kDayMs, Retention{}.archive_days);
   // RocksDB stalls these writes if it does not compact their files.
   for (int count = 0; count < 2000 && archive.find_result("20000"); ++count) {
     buffer.put_row(Table::kState, "padding", std::string(1 << 20, ' '));
