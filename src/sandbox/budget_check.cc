@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <limits>
 
+#include "base/revocation.h"
+#include "map/keys.h"
 #include "module/abi.h"
 
 namespace clustermap::sandbox {
@@ -17,6 +20,23 @@ bool is_removal_mark(const pb::Write& write) {
     if (write.key() == fmt::format("{}{}", abi::kRemovalMarkPrefix, index)) return true;
   }
   return false;
+}
+
+// Returns by how many bytes `write` exceeds the record of a relay, if it revokes one that `writes` delete, or else 0.
+// The result is capped, so that a faulty module cannot grow the map with such a record.
+int64_t count_revocation_growth(const RecordView& records, const Writes& writes, const pb::Write& write) {
+  constexpr int64_t kMaxGrowthBytes = 64;
+  static const std::string kPrefix = make_revocation_key(kRelayNamePrefix);
+  if (!write.key().starts_with(kPrefix) || !get_written_value(write) || records.find_record(write.key())) return 0;
+  const std::string relay_key = map::make_relay_key(write.key().substr(kPrefix.size()));
+  const auto deletes_relay = [&](const pb::Write& other) {
+    return other.key() == relay_key && !get_written_value(other);
+  };
+  if (!records.find_record(relay_key) || std::ranges::none_of(writes, deletes_relay)) return 0;
+  MapSize growth{};
+  growth.replace_record(relay_key, records.find_record(relay_key), std::nullopt);
+  growth.replace_record(write.key(), std::nullopt, write.value());
+  return std::clamp<int64_t>(growth.byte_count, 0, kMaxGrowthBytes);
 }
 
 }  // namespace
@@ -35,8 +55,13 @@ Status check_growth(MapSize previous_size, MapSize size, MapSize limit) {
 
 Status check_budget(const RecordView& records, const Writes& writes, int reserve_count) {
   MapSize size = records.get_size();
+  // The module of release 0.4 writes no marks, so its results stay equal to those that a member of 0.4 computes.
+  const bool has_removal_mark = std::ranges::any_of(writes, is_removal_mark);
   for (const pb::Write& write : writes) {
-    if (is_removal_mark(write)) continue;
+    if (has_removal_mark) {
+      if (is_removal_mark(write)) continue;
+      size.byte_count -= count_revocation_growth(records, writes, write);
+    }
     size.replace_record(write.key(), records.find_record(write.key()), get_written_value(write));
   }
   return check_growth(records.get_size(), size,
