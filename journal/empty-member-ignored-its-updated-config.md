@@ -14,3 +14,4 @@ Asking every configured member with a higher id was rejected. That member may ha
 a restore it would offer the old history. A list that shows only additions therefore still needs one recorded member to run.
 
 **Test.** `test_empty_member_recovers_from_the_replacements_in_its_updated_config` in `tests/integration/test_member_files.py`.
+`test_empty_member_recovers_from_the_additions_in_its_updated_config` is an expected failure.

@@ -26,3 +26,4 @@ rejected: it takes up to 5,000 reads, and stops no delayed batch. This costs two
 imports, and one rejected command for each resumption. The module of release 0.4 refuses the field, so the tool then omits it.
 
 **Tests.** `test_import_resumption.py`.
+The case of the module of 0.4 is an expected failure in `tests/integration/test_previous_release_known_issues.py`.

@@ -33,3 +33,4 @@ agents keep their authority.
 `tests/integration/test_restricted_authority.py`, and `AnAgentNeedsSessionProofsWhileItHasTheKeyThatAnEnrollerAdded`. Two
 earlier limits have tests too: `test_session_limit_of_a_rack_relay_covers_all_of_its_connections` and
 `ClaimsAtMostOneConnectionForEachDaemonOfTheRack`.
+An agent from before the finalization is an expected failure in `tests/integration/test_previous_release_known_issues.py`.

@@ -18,3 +18,4 @@ epoch look like a restore.
 no such field, so its caches are judged as before.
 
 **Test.** `tests/integration/test_restore_caches.py`.
+A cache without `lineage` still discards a newer backup's client: an expected failure in `test_restore_limits.py`.

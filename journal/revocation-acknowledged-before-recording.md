@@ -17,3 +17,4 @@ removal. A read can show the result earlier.
 
 **Test.** `tests/integration/test_restore_restrictions.py`:
 `test_revocation_is_acknowledged_only_after_a_majority_has_recorded_it`.
+The case of members of 0.4 is an expected failure in `tests/integration/test_previous_release_known_issues.py`.

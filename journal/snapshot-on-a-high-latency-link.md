@@ -16,3 +16,4 @@ A chunk still has at most 2 MiB, so the history must grow by less than that in a
 
 **Tests.** `ChunkTimerTest.LatencyDoesNotShrinkChunks` and
 `DeferredHistoryTest.SnapshotFinishesWithThousandsOfNewRowsInEachRoundTrip`.
+`TransferTest.FinishesWhileTheHistoryGrowsByMoreThanAChunkInEachRoundTrip` is an expected failure.

@@ -33,3 +33,4 @@ cannot be released. Outside the initial IPC namespace, the mark is therefore sti
 In `tests/integration/test_library_resources.py`: `test_epochs_arrive_while_the_cache_is_stalled`,
 `test_epoch_does_not_decrease_after_a_crash_during_a_stall`, `test_cache_catches_up_after_a_stall`, and the expected
 failure `test_epochs_arrive_in_a_container_while_the_cache_is_stalled`.
+A deleted copy is an expected failure of `test_successor_of_a_killed_library_has_its_map_without_quorum`.

@@ -19,3 +19,4 @@
 **Cost.** One more dry run, and two reads of the pools.
 
 **Tests.** `test_undo_exactness.py`.
+The limit is an expected failure in `tests/integration/test_previous_release_known_issues.py`.

@@ -194,3 +194,22 @@ def test_killed_agent_leaves_no_copy_of_its_mark(host):
     host.agent.send_signal(signal.SIGKILL)
     host.agent.process.wait()
     assert not Path(f"/dev/shm/clustermap-mark-{hashlib.sha256(bytes(mark_path)).hexdigest()[:32]}").exists()
+
+
+@requires_initial_ipc_namespace
+@pytest.mark.parametrize(
+    "keeps_shared_memory",
+    [True, pytest.param(False, marks=mark_known_issue("the mark on disk only refers to its copy in /dev/shm"))],
+)
+def test_successor_of_a_killed_library_has_its_map_without_quorum(host, open_driver, tmp_path, keeps_shared_memory):
+    options = {"agent_socket": "", "cache_directory": tmp_path / "cache"}
+    driver = open_driver(**options)
+    driver.call_method("wait_until_fresh")
+    epoch = driver.call_method("get_map")["epoch"]
+    wait_until((options["cache_directory"] / host.cluster.cluster_id / "snapshot").exists, "the cache's snapshot")
+    driver.kill_and_wait()
+    host.cluster.kill_nodes()
+    (mark_copy,) = list_mark_copies(options["cache_directory"])
+    if not keeps_shared_memory:
+        mark_copy.unlink()
+    check_promise(open_driver(**options).call_method("get_map")["epoch"] >= epoch, f"cached epoch {epoch} is unused")

@@ -9,6 +9,7 @@ import pytest
 from harness import wait_until
 from harness.cluster import BINARY_DIRECTORY
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.power_loss import mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, wait_for_warning
 
@@ -98,3 +99,46 @@ def test_member_without_a_store_waits_for_space(create_cluster, tmp_path):
         cluster.wait_for_leader()
         assert list_daemon_ids(member) == [0]
         assert "store_damaged" not in list_warning_codes(member)
+
+
+@mark_known_issue("members.bin takes precedence over a config.toml that shows only additions")
+def test_empty_member_recovers_from_the_additions_in_its_updated_config(create_cluster):
+    cluster = create_cluster(member_count=1)
+    first = cluster.members[0]
+
+    def count_voters():
+        return sum(item["state"] in ("leader", "follower") for item in first.get_status()["members"])
+
+    def add_member():
+        member = cluster.create_member()
+        member.start()
+        body = {"id": member.id, "address": member.address}
+        wait_until(
+            lambda: first.send_request("POST", "/v1/members", body, request_id=f"add-{member.id}").status == 200,
+            f"the addition of member {member.id}",
+        )
+        wait_until(lambda: count_voters() == len(cluster.members), f"the promotion of member {member.id}")
+        return member
+
+    failed = add_member()
+    members_file = failed.directory / "members.bin"
+    wait_until(lambda: members_file.exists() and failed.address.encode() in members_file.read_bytes(), "members.bin")
+    # As if the member had been down during the next additions.
+    recorded_members = members_file.read_bytes()
+    for _ in range(3):
+        added = add_member()
+    create_daemons(cluster, [0])
+    cluster.kill_nodes([first, failed])
+    shutil.rmtree(failed.data_directory)
+    members_file.write_bytes(recorded_members)
+    cluster.wait_for_leader()
+    command = [BINARY_DIRECTORY / "clustermapd", "update-members", "--dir", cluster.directory]
+    subprocess.run(command, input=added.get("/v1/status").body, check=True)
+
+    failed.start()
+    wait_until(failed.get_status, "the status of the empty member")
+    has_recovered = is_reached_within(lambda: failed.get("/v1/daemons/0").status == 200, 5)
+    first.start()
+    cluster.wait_for_leader()
+    assert list_daemon_ids(failed) == [0]
+    check_promise(has_recovered, "the empty member waited for member 1, although three of five voters ran")

@@ -1,5 +1,7 @@
 #include "store/transfer.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/store/test_store.h"
 
 namespace clustermap::store {
@@ -90,6 +92,31 @@ TEST_F(TransferTest, ContinuesASnapshotWhenEveryRequestIsRepeated) {
     EXPECT_FALSE(receiver.is_expected(chunks[0]) || receiver.is_expected(chunks[1]));
   }
   FAIL() << "the snapshot restarts";
+}
+
+// Expected failure: the state follows only the last history row, and a chunk has at most 2 MiB of rows.
+TEST_F(TransferTest, FinishesWhileTheHistoryGrowsByMoreThanAChunkInEachRoundTrip) {
+  // These results cannot be deferred, and do not fit into the first chunk.
+  for (int index = 0; index < 1100; ++index) source.append_block("ann", 1);
+  TransferSender sender;
+  TransferReceiver receiver(destination->get_state(), 1);
+  const auto run_round_trips = [&](int round_trip_count, int epochs_per_round_trip) {
+    for (; round_trip_count > 0; --round_trip_count) {
+      for (int index = 0; index < epochs_per_round_trip; ++index) {
+        source.append_block("ann", 1, nullptr, std::string(300'000, ' '));
+        source.install_write("t/epoch", std::to_string(source->get_state().epoch()));
+        source->seal_writes();
+      }
+      pb::TransferRequest request = receiver.make_request();
+      request.set_may_defer_history(true);
+      const auto chunk = sender.make_chunk(request, *source, [] { return pb::PaxosCheckpoint(); });
+      if (receiver.add_chunk(*chunk, [](auto&&...) {})->has_value()) return true;
+    }
+    return false;
+  };
+  const bool is_complete = run_round_trips(8, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+  EXPECT_TRUE(is_complete || run_round_trips(20, 1));
 }
 
 TEST_F(TransferTest, RefusesAStateThatIsOlderThanTheReceivedRows) {
