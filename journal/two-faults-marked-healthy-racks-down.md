@@ -16,10 +16,12 @@ two isolated hosts with few peers.
 
 **What remains.** The ranking is a heuristic. All 201 simulated faults that still end wrongly hit two hosts or racks at once.
 
-- Two isolated hosts can get healthy daemons marked down, or stay up. With one peer rack, their reports are those of a failed
-  uplink of that rack, if the other hosts have no peers there.
-- Daemons that hang but send beacons stay up, with `mark_down_blocked`, if they are half of the cluster, or on two hosts that
-  only one rack reports. Release 0.4 marked them down. That is the cost of [doubting such reporters](pool-peers-marked-down.md):
-  a cut-off rack whose peers report late sends the same reports.
+Two isolated hosts can get healthy daemons marked down, or stay up. With one peer rack, their failure reports are those of a
+failed uplink of that rack, if the other hosts have no peers there. Status reports now break that tie before size does: a rack
+has its uplink if it shares a PG with a host outside of it, and neither reports the other. Of 15,822 simulated faults with
+status reports, that corrected 12 and left the isolated hosts up in 1 that had been right; 25 are still wrong. It changes
+nothing without status reports, or if the healthy side reports 12 s late, because two hosts' reports count after 2 s.
+
+Doubting reporters also [kept hung daemons up](hung-daemons-stayed-up.md).
 
 **Tests.** `MultipleFaultTest` in `partition_test.cc`, and `AmbiguousFaultTest`, which is expected to fail.

@@ -43,6 +43,7 @@ class FailureReports::ReportGraph {
     absl::flat_hash_set<const Rack*> reported_racks;
     absl::flat_hash_set<std::string_view> solely_reported_hosts;  // Of the daemons whose `sole_reporting_rack` it is.
     absl::flat_hash_set<std::string_view> peer_rack_names;        // Those that its reported daemons share PGs with.
+    absl::flat_hash_set<std::string_view> peer_host_names;        // Likewise, outside of it.
 
     // 0 unless most of its daemons are reported.
     size_t get_suspicion() const { return 2 * reported_count > up_count ? reporting_racks.size() : 0; }
@@ -52,6 +53,12 @@ class FailureReports::ReportGraph {
     bool reaches_peer_rack() const {
       return std::ranges::any_of(peer_rack_names, [this](std::string_view peer_name) {
         return peer_name != name && std::ranges::count(reported_racks, peer_name, &Rack::name) == 0;
+      });
+    }
+    // Weaker evidence of the same: it has peers on a host outside of it, and neither reports the other.
+    bool reaches_peer_host() const {
+      return std::ranges::any_of(peer_host_names, [this](std::string_view host) {
+        return !reported_hosts.contains(host) && !reporting_hosts.contains(host);
       });
     }
   };
@@ -134,7 +141,7 @@ class FailureReports::ReportGraph {
   }
 
   // The reporter's own reports suggest that it is cut off, and those of the target's side do not, or not yet.
-  static bool is_report_doubtful(const Daemon& reporter, const Daemon& target) {
+  bool is_report_doubtful(const Daemon& reporter, const Daemon& target) const {
     const Rack& destination = *target.rack;
     if (may_be_only_peer(reporter, target)) return true;
     // Failures that are scattered over the racks make each of them report most others.
@@ -150,7 +157,16 @@ class FailureReports::ReportGraph {
       return false;
     }
     return reporter.host_domain->suspicion_duration && !target.host_domain->is_comparable() &&
-           target.reporting_rack_count < kImmediateRackCount;
+           target.reporting_rack_count < kImmediateRackCount && !is_reported_by_other_half(reporter, target);
+  }
+
+  // Nobody reports `reporter` or most of its rack, and both report under two thirds of the hosts. Beyond that, a fault
+  // of only their outgoing connections is a likelier cause.
+  bool is_uncontradicted(const Daemon& reporter) const {
+    const size_t host_count =
+        std::max(reporter.host_domain->reported_hosts.size(), reporter.rack->reported_hosts.size());
+    return reporter.reporters.empty() && reporter.rack->get_suspicion() == 0 &&
+           3 * host_count < 2 * reports_.up_host_count_;
   }
 
   size_t get_required_host_count() const { return required_host_count_; }
@@ -180,6 +196,13 @@ class FailureReports::ReportGraph {
   static bool may_be_only_peer(const Daemon& reporter, const Daemon& target) {
     return target.sole_reporting_rack == reporter.rack && reporter.rack->solely_reported_hosts.size() >= 2 &&
            target.rack->get_suspicion() <= 1 && !target.reported_racks.contains(reporter.rack);
+  }
+
+  // Half of the hosts report `target`, and `reporter` reaches as many, so later reports cannot outnumber them. The
+  // hosts of a single other rack may still have lost their uplink.
+  bool is_reported_by_other_half(const Daemon& reporter, const Daemon& target) const {
+    return target.sole_reporting_rack == nullptr && 2 * target.reporting_host_count >= reports_.up_host_count_ &&
+           2 * reporter.host_domain->reported_hosts.size() <= reports_.up_host_count_;
   }
 
   // A host that is cut off reports most daemons of every other rack, while most of its own rack stays unreported.
@@ -219,6 +242,7 @@ class FailureReports::ReportGraph {
       if (source.get_suspicion() > 0 && source.get_suspicion() == destination.get_suspicion()) {
         if (source.is_split() != destination.is_split()) return break_tie(destination.is_split());
         if (source.reaches_peer_rack() != destination.reaches_peer_rack()) return break_tie(source.reaches_peer_rack());
+        if (source.reaches_peer_host() != destination.reaches_peer_host()) return break_tie(source.reaches_peer_host());
         return break_tie(std::pair(source.up_count, source.name) > std::pair(destination.up_count, destination.name));
       }
       // The reports against a rack that is cut off may arrive seconds after its own.
@@ -284,11 +308,15 @@ void FailureReports::add_report(DaemonId reporter_id, bool is_reporter_up,
 void FailureReports::add_peer_racks(DaemonId id, const pb::DaemonNotice::StatusReport& report) {
   const auto target = targets_.find(id);
   if (target == targets_.end()) return;
+  const fb::Daemon* daemon = find_daemon(records_, id);
+  if (daemon == nullptr) return;
   absl::flat_hash_set<DaemonId> peer_ids;
   for (const auto& pg : report.pgs()) peer_ids.insert(pg.complete_daemon_ids().begin(), pg.complete_daemon_ids().end());
   for (const DaemonId peer_id : peer_ids) {
     const fb::Daemon* peer = find_daemon(records_, peer_id);
-    if (peer != nullptr && peer->up()) target->second.peer_rack_names.emplace(to_view(peer->rack()));
+    if (peer == nullptr || !peer->up()) continue;
+    target->second.peer_rack_names.emplace(to_view(peer->rack()));
+    if (to_view(peer->rack()) != to_view(daemon->rack())) target->second.peer_host_names.emplace(to_view(peer->host()));
   }
 }
 
@@ -346,14 +374,30 @@ std::optional<ServiceTime> FailureReports::find_verification_delay(DaemonId targ
   return target.reported_racks.contains(source) ? std::optional(kReciprocalDelay) : std::nullopt;
 }
 
+// A daemon that hangs may send beacons forever. Unlike the healthy side of a partition, it never reports its reporters.
+bool FailureReports::has_uncontradicted_report(DaemonId target_id, ReportGraph& graph, ServiceTime now) const {
+  const std::map<DaemonId, Report>& reports = targets_.at(target_id).reports;
+  absl::flat_hash_set<const ReportGraph::Rack*> isolated_racks;
+  for (const auto& [reporter_id, report] : reports) {
+    if (report.is_distrusted(now) && report.was_reporter_isolated)
+      isolated_racks.insert(graph.get_daemon(reporter_id).rack);
+  }
+  return std::ranges::any_of(reports, [&](const auto& item) {
+    const auto& [reporter_id, report] = item;
+    const ReportGraph::Daemon& reporter = graph.get_daemon(reporter_id);
+    return !report.is_void && report.last_time >= report.first_time + kContradictionTimeout &&
+           graph.is_uncontradicted(reporter) && !isolated_racks.contains(reporter.rack);
+  });
+}
+
 // No delay can tell a late report of the other side from a missing one, but a daemon that has died is also silent.
 bool FailureReports::needs_confirmation(DaemonId target_id, ReportGraph& graph, ServiceTime now) const {
   const ReportGraph::Daemon& target = graph.get_daemon(target_id);
   if (target.reporting_host_count < graph.get_required_host_count() || silent_ids_.contains(target_id)) return false;
+  if (has_uncontradicted_report(target_id, graph, now)) return false;
   return std::ranges::all_of(targets_.at(target_id).reports, [&](const auto& item) {
     const auto& [reporter_id, report] = item;
-    return report.is_void || (report.was_reporter_isolated && now < report.first_time + kResumptionDelay) ||
-           ReportGraph::is_report_doubtful(graph.get_daemon(reporter_id), target);
+    return report.is_distrusted(now) || graph.is_report_doubtful(graph.get_daemon(reporter_id), target);
   });
 }
 
@@ -395,6 +439,7 @@ void FailureReports::evaluate_reports(ServiceTime now) {
     }
     graph.count_reporters(daemon);
     daemon.rack->peer_rack_names.insert(target.peer_rack_names.begin(), target.peer_rack_names.end());
+    daemon.rack->peer_host_names.insert(target.peer_host_names.begin(), target.peer_host_names.end());
   }
   graph.find_suspects(rack_suspicion_times_, host_suspicion_times_, now);
 

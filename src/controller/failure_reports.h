@@ -12,7 +12,7 @@ namespace clustermap::controller {
 
 // Decides which daemons have failed from their peers' reports. Where two sides of a partition report each other, it
 // believes the side that fewer others report. Reports whose senders may all be cut off count only against a daemon that
-// is silent, however late the other side's reports are. Does no I/O.
+// is silent, or once the other side has had kContradictionTimeout to report them. Does no I/O.
 class FailureReports {
  public:
   // Reports from fewer than three other racks wait this long for contradicting ones.
@@ -26,6 +26,8 @@ class FailureReports {
   static constexpr ServiceTime kConfirmationLifetime{16'000};
   // After the boot of an isolated daemon, its peers need a heartbeat timeout to report it again.
   static constexpr ServiceTime kResumptionDelay{60'000};
+  // A daemon that is cut off is reported within this time of its own reports. It exceeds a heartbeat timeout of 60 s.
+  static constexpr ServiceTime kContradictionTimeout{70'000};
 
   static constexpr size_t kMaxReportsPerTarget = 256;
 
@@ -36,7 +38,7 @@ class FailureReports {
   // when it is repeated after a boot.
   void add_report(DaemonId reporter_id, bool is_reporter_up, const pb::DaemonNotice::FailureReport& report,
                   ServiceTime now, bool is_from_rack_relay = false);
-  // Records the racks with which the daemon shares PGs, if it is reported.
+  // Records the racks and hosts with which the daemon shares PGs, if it is reported.
   void add_peer_racks(DaemonId id, const pb::DaemonNotice::StatusReport& report);
   void clear_reports() {
     targets_.clear();
@@ -74,12 +76,17 @@ class FailureReports {
     bool is_void = false;
     bool is_from_rack_relay = false;
     bool was_reporter_isolated = false;  // While the report was void.
+
+    bool is_distrusted(ServiceTime now) const {
+      return is_void || (was_reporter_isolated && now < first_time + kResumptionDelay);
+    }
   };
   struct Target {
     EpochNumber up_from_epoch = 0;
     bool has_awaited_confirmation = false;
     std::map<DaemonId, Report> reports{};  // By reporter.
     std::set<std::string> peer_rack_names{};
+    std::set<std::string> peer_host_names{};  // In other racks.
   };
   // By the name of a rack or host: since when its own reports suggest that it is cut off.
   using SuspicionTimes = std::map<std::string, ServiceTime, std::less<>>;
@@ -87,6 +94,7 @@ class FailureReports {
   // Also records in `graph` which racks each daemon has reported for kReciprocalDelay.
   void drop_obsolete_reports(ReportGraph& graph, ServiceTime now);
   std::optional<ServiceTime> find_verification_delay(DaemonId target_id, ReportGraph& graph) const;
+  bool has_uncontradicted_report(DaemonId target_id, ReportGraph& graph, ServiceTime now) const;
   bool needs_confirmation(DaemonId target_id, ReportGraph& graph, ServiceTime now) const;
   void find_isolated_daemons(ReportGraph& graph);
 

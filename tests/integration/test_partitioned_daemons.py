@@ -72,6 +72,13 @@ def test_dead_host_of_two_goes_down_by_the_reports_of_the_other(create_cluster):
     wait_until(lambda: daemons.send_notices() == [2, 3], "host1 down")
 
 
+def test_half_of_the_hosts_go_down_although_they_send_beacons(create_cluster):
+    daemons = Daemons(create_cluster(member_count=1), [("rack0", f"host{n}") for n in range(4)])
+    down_ids = set()
+    daemons.cut_links = [(0, 2), (0, 3), (1, 2), (1, 3)]
+    wait_until(lambda: down_ids.update(daemons.send_notices()) or down_ids == {2, 3}, "host2 and host3 down")
+
+
 def test_guard_for_mass_silence_warns(create_cluster):
     cluster = create_cluster(member_count=3, settings={"controller": {"beacon_timeout_seconds": 25}})
     daemons = Daemons(cluster, [("rack0", f"host{n // 2}") for n in range(4)])

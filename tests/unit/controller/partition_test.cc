@@ -28,7 +28,8 @@ struct Partition {
   uint32_t peer_rack_count = UINT32_MAX;  // Only the daemons of the first racks have peers.
   bool has_third_peer_rack = false;       // The healthy daemons share a PG with the last daemon, and report its status.
   bool has_peers_in_own_rack = true;
-  uint32_t hung_daemon_count = 0;  // The last daemons answer no peer, and send only beacons.
+  uint32_t hung_daemon_count = 0;   // The last daemons answer no peer, and send only beacons.
+  bool has_status_reports = false;  // Every daemon reports a PG that it shares with all others.
 };
 
 void PrintTo(const Partition& partition, std::ostream* stream) { *stream << partition.name; }
@@ -96,6 +97,11 @@ class PartitionTest : public testing::TestWithParam<Partition> {
     }
   }
 
+  void add_shared_pg(pb::DaemonNotice::StatusReport& report) const {
+    auto* pg = report.add_pgs();
+    for (const fb::DaemonT& daemon : daemons) pg->add_complete_daemon_ids(daemon.id);
+  }
+
   void send_notices() {
     pb::DaemonNoticeBatch::Entry entry;
     for (const auto& [reporter_id, target_id, start_time] : cut_links) {
@@ -110,6 +116,7 @@ class PartitionTest : public testing::TestWithParam<Partition> {
       entry.mutable_notice()->set_beacon(true);
       if (shape.has_third_peer_rack && !is_isolated(id))
         entry.mutable_notice()->mutable_status_report()->add_pgs()->add_complete_daemon_ids(daemons.size() - 1);
+      if (shape.has_status_reports) add_shared_pg(*entry.mutable_notice()->mutable_status_report());
       tracker.add_notice(entry, now);
     }
     for (const auto& [id, count] : down_counts) {
@@ -192,8 +199,8 @@ INSTANTIATE_TEST_SUITE_P(Shapes, SymmetricPartitionTest,
 
 class MultipleFaultTest : public PartitionTest {
  protected:
-  void expect_only_failed_daemons_down() {
-    run_for(30s);
+  void expect_only_failed_daemons_down(ServiceTime duration = 30s) {
+    run_for(duration);
     std::map<DaemonId, int> expected_counts;
     for (DaemonId id = 0; id < daemons.size(); ++id) {
       if (is_isolated(id) || is_hung(id)) expected_counts[id] = 1;
@@ -208,20 +215,69 @@ INSTANTIATE_TEST_SUITE_P(Shapes, MultipleFaultTest,
                          testing::Values(Partition{"LargestRackAndOneHost", 3, 2, 1, 5, 0, 0s, false, false, 3,
                                                    UINT32_MAX, false, true, 1},
                                          Partition{"LargestRackAndOneHostWithRemotePeers", 3, 2, 2, 5, 0, 0s, false,
-                                                   false, 3, UINT32_MAX, false, false, 2}));
+                                                   false, 3, UINT32_MAX, false, false, 2},
+                                         Partition{"TwoOfThreeHostsWithStatusReports", 2, 2, 1, 2, 0, 0s, true, false,
+                                                   1, UINT32_MAX, false, false, 0, true}));
+
+using HungHalfTest = MultipleFaultTest;
+
+// The last report starts after 2.25 s.
+TEST_P(HungHalfTest, DaemonsGoDownTwoSecondsAfterTheirReports) { expect_only_failed_daemons_down(4500ms); }
+
+INSTANTIATE_TEST_SUITE_P(
+    Shapes, HungHalfTest,
+    testing::Values(Partition{"TwoHostsOfFour", 1, 4, 2, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 4},
+                    Partition{"FourHostsOfEight", 1, 8, 1, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 4}));
+
+using DoubtedReporterTest = MultipleFaultTest;
+
+// For the first minute, the notices equal those of a partition whose healthy side reports late.
+TEST_P(DoubtedReporterTest, HungDaemonsGoDownIfNobodyReportsTheirReporters) {
+  run_for(65s);
+  EXPECT_THAT(down_counts, testing::IsEmpty());
+  expect_only_failed_daemons_down(10s);
+  EXPECT_THAT(tracker.list_warnings(now), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Shapes, DoubtedReporterTest,
+    testing::Values(Partition{"HungHostsWithOnePeerRack", 2, 2, 1, 0, 0, 0s, false, false, 1, UINT32_MAX, false, false,
+                              2},
+                    Partition{"OneRackOfTwo", 2, 3, 2, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 6},
+                    Partition{"FiveHostsOfEight", 1, 8, 1, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 5}));
+
+using HungMajorityTest = MultipleFaultTest;
+
+// Expected failure: these notices equal those of a rack that has lost only its outgoing connections.
+TEST_P(HungMajorityTest, HungDaemonsGoDown) {
+  EXPECT_NONFATAL_FAILURE(expect_only_failed_daemons_down(100s), "expected_counts");
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, HungMajorityTest,
+                         testing::Values(Partition{"TwoRacksOfThree", 3, 2, 1, 0, 0, 0s, false, false, 0, UINT32_MAX,
+                                                   false, true, 4}));
+
+using UnreportedIsolatedHostsTest = PartitionTest;
+
+TEST_P(UnreportedIsolatedHostsTest, HealthySideStaysUp) {
+  std::erase_if(cut_links, [](const auto& link) { return std::get<1>(link) < 2; });
+  run_for(100s);
+  EXPECT_EQ(down_counts, (std::map<DaemonId, int>{{2, 1}, {3, 1}, {4, 1}}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, UnreportedIsolatedHostsTest,
+                         testing::Values(Partition{"RackWithTwoPeerRacks", 7, 5, 1, 5, 0, 0s, false, false, 0, 3}));
 
 using AmbiguousFaultTest = MultipleFaultTest;
 
-// Expected failure: the controller cannot tell these reports from those of another rack that is cut off.
+// Expected failure: without status reports, these notices equal those of the other rack's failed uplink.
 TEST_P(AmbiguousFaultTest, OnlyTheFailedDaemonsGoDown) {
   EXPECT_NONFATAL_FAILURE(expect_only_failed_daemons_down(), "expected_counts");
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, AmbiguousFaultTest,
                          testing::Values(Partition{"TwoOfThreeHostsWithOnePeerRack", 2, 2, 1, 2, 0, 0s, true, false, 1,
-                                                   UINT32_MAX, false, false},
-                                         Partition{"HungHostsWithOnePeerRack", 2, 2, 1, 0, 0, 0s, false, false, 1,
-                                                   UINT32_MAX, false, false, 2}));
+                                                   UINT32_MAX, false, false}));
 
 }  // namespace
 }  // namespace clustermap::controller
