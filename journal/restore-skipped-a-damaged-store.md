@@ -14,7 +14,11 @@ recovered.
 At first, a salvaged store only caused a warning, and a revocation after the damage was lost with exit code 0. It now stops
 the restore too, unless an undamaged input of its history has reached the last epoch of its member.
 
+A model testing that fix found three stops that protected nothing: at the empty store of a member that had restarted on a new
+disk, at damage whose epochs the `--cache` had, and at an archive that an earlier restore had already read. These now only
+cause the warning. The stop at a damaged last command stays, because nothing shows that it was no revocation.
+
 **Cost.** The operator must move an unreadable store away, or pass `--accept-damaged-store` for a salvaged one.
 
 **Test.** `tests/integration/test_restore_histories.py`:
-`test_damaged_store_is_salvaged_and_an_unreadable_one_stops_the_restore`.
+`test_damaged_store_is_salvaged_and_an_unreadable_one_stops_the_restore`, and `test_restore_damaged_stores.py`.

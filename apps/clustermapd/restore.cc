@@ -60,6 +60,12 @@ Cache read_cache(fs::path directory, const std::string& cluster_id) {
   return {directory, std::move(state), mark, replica::read_change_time_ms(directory)};
 }
 
+// Returns null if `caches` is empty.
+const EpochState* find_newest_state(const std::vector<Cache>& caches) {
+  const auto newest = std::ranges::max_element(caches, {}, [](const Cache& cache) { return cache.state.epoch; });
+  return newest == caches.end() ? nullptr : &newest->state;
+}
+
 std::map<MemberId, std::string> read_member_addresses(const RecordSet& records) {
   std::map<MemberId, std::string> addresses;
   records.scan_records(map::kMemberPrefix, {}, [&](std::string_view, std::string_view value) {
@@ -116,14 +122,14 @@ class RestorePlan {
       const uint64_t command_index = find_version_range(cache.state.records).second;
       add_observation(cache.state.records, {cache.high_water_mark, command_index}, cache.change_time_ms);
     }
-    const auto newest = std::ranges::max_element(caches, {}, [](const Cache& cache) { return cache.state.epoch; });
-    if (newest == caches.end()) return;
-    if (newest->state.epoch <= source_.get_state().epoch()) {
+    const EpochState* newest = find_newest_state(caches);
+    if (newest == nullptr) return;
+    if (newest->epoch <= source_.get_state().epoch()) {
       return print_warning(fmt::format("no cache is newer than the source's epoch {}, so none supplies records",
                                        source_.get_state().epoch()));
     }
-    cache_epoch_ = newest->state.epoch;
-    replace_published_records(newest->state.records);
+    cache_epoch_ = newest->epoch;
+    replace_published_records(newest->records);
   }
 
   replica::NewHistory make_history() {
@@ -427,7 +433,7 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   SurvivingFiles files(restore);
   files.add_directory(config.file.parent_path());
   for (const fs::path& directory : options.member_directories) files.add_directory(directory);
-  if (!options.accepts_damaged_store) files.check_damaged_stores();
+  if (!options.accepts_damaged_store) files.check_damaged_stores(find_newest_state(caches));
   RestorePlan plan(config, restore, files, options);
   plan.add_caches(caches);
   replica::NewHistory history = plan.make_history();

@@ -42,6 +42,12 @@ std::string describe_damage(const StoreSummary& store) {
                      uint64_t{store.installed_epoch}, store.damage);
 }
 
+// Whether `store` is an archive whose damage a restore in the lineage of `later` has already accepted.
+bool was_read_by_restore(const StoreSummary& store, const StoreSummary& later) {
+  return store.path.filename() != "store" && find_divergence_index(later.records, store.records) != UINT64_MAX &&
+         contains_index(read_lineage(later.records, later.chosen_index).inputs.surviving, store.chosen_index);
+}
+
 }  // namespace
 
 void SurvivingFiles::check_member_directory(const fs::path& directory, std::string_view cluster_id) {
@@ -78,8 +84,22 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
   }
 }
 
-void SurvivingFiles::check_damaged_stores() const {
+bool SurvivingFiles::is_covered_by_cache(const DamagedStore& damaged, const EpochState& cache) const {
+  const StoreSummary& store = damaged.store;
+  const StoreSummary& history = store.installed_epoch == 0 ? source_ : store;
+  const Lineage lineage = read_lineage(history.records, history.chosen_index);
+  return damaged.member_epoch != 0 && cache.epoch >= damaged.member_epoch && cache.epoch > store.installed_epoch &&
+         contains_index({*lineage.ranges.rbegin()}, read_cache_lineage(cache.records, lineage).range.first) &&
+         fs::exists(store.path.parent_path().parent_path() / "tokens.bin");
+}
+
+void SurvivingFiles::check_damaged_stores(const EpochState* cache) const {
   for (const DamagedStore& damaged : damaged_stores_) {
+    const auto has_read_store = [&](const StoreSummary& other) {
+      return is_related(other) && was_read_by_restore(damaged.store, other);
+    };
+    if (has_read_store(source_) || std::ranges::any_of(stores_, has_read_store)) continue;
+    if (cache != nullptr && is_covered_by_cache(damaged, *cache)) continue;
     const auto has_lost_commands = [&](const StoreSummary& other) {
       if (!other.damage.empty() || !is_related(other) ||
           other.counters.command_index < damaged.store.counters.command_index)
@@ -135,6 +155,8 @@ void SurvivingFiles::record_damage(StoreSummary& store, uint64_t recorded_epoch,
                                    bool is_superseded) {
   // After a power loss, counters.bin may be ahead of an intact store.
   const bool has_synced_epoch = store.damage.empty() && synced_epoch != 0 && store.installed_epoch >= synced_epoch;
+  // A member that restarts on an empty disk creates a store, which has no more to salvage than an absent one.
+  const bool is_new = store.damage.empty() && store.installed_epoch == 0 && store.is_recovering;
   // RocksDB reads a write-ahead log that is missing, truncated or starts with a zeroed sector without an error.
   if (store.path.filename() == "store" && store.damage.empty() && store.installed_epoch < recorded_epoch &&
       (store.installed_epoch == 0 || is_related(store))) {
@@ -143,8 +165,8 @@ void SurvivingFiles::record_damage(StoreSummary& store, uint64_t recorded_epoch,
   }
   if (!store.damage.empty()) {
     warnings_.push_back(describe_damage(store));
-    if (!has_synced_epoch && !is_superseded && (store.installed_epoch == 0 || is_related(store)))
-      damaged_stores_.push_back({store, store.path.filename() == "store" ? recorded_epoch : 0});
+    if (!has_synced_epoch && !is_new && !is_superseded && (store.installed_epoch == 0 || is_related(store)))
+      damaged_stores_.push_back({store, store.path.filename() == "store" ? recorded_epoch : 0, recorded_epoch});
   }
 }
 

@@ -15,8 +15,9 @@ class SurvivingFiles {
   static void check_member_directory(const std::filesystem::path& directory, std::string_view cluster_id);
   // Throws std::runtime_error if a store or a file is unreadable.
   void add_directory(const std::filesystem::path& directory);
-  // Throws std::runtime_error if a damaged store has lost commands that no other input has.
-  void check_damaged_stores() const;
+  // Throws std::runtime_error if a damaged store has lost commands that no other input has. `cache` is null, or the
+  // newest cached map.
+  void check_damaged_stores(const EpochState* cache) const;
 
   // Every store that holds an epoch, and those among them that descend from the source's bootstrap.
   const std::vector<replica::StoreSummary>& get_stores() const { return stores_; }
@@ -33,11 +34,14 @@ class SurvivingFiles {
   struct DamagedStore {
     replica::StoreSummary store;
     uint64_t recorded_epoch;  // 0 if it is unknown.
+    uint64_t member_epoch;    // The last that its member has reached, on any store.
   };
 
   // `recorded_epoch` is the last one that the member's current store has held, and `synced_epoch` is 0 or the last that
   // it has synced.
   void add_stores(const std::filesystem::path& data_directory, uint64_t recorded_epoch, uint64_t synced_epoch);
+  // Whether `cache` and the member's tokens.bin together have what the store has lost.
+  bool is_covered_by_cache(const DamagedStore& damaged, const EpochState& cache) const;
   // `is_superseded` means that the member has since recovered on another store.
   void record_damage(replica::StoreSummary& store, uint64_t recorded_epoch, uint64_t synced_epoch, bool is_superseded);
   // Returns false if the file is of another bootstrap. `stores` are those of `directory`.

@@ -10,6 +10,7 @@ namespace clustermap::replica {
 namespace {
 
 constexpr size_t kMaxIdentifierBytes = 1024;
+constexpr std::string_view kRollbackDescription = R"({"type":"upgrade.finalize","rollback":true})";
 constexpr Duration kBootstrapRetryInterval = std::chrono::seconds(1);
 
 std::string make_request_key(const pb::Command& command) {
@@ -54,14 +55,29 @@ std::optional<pb::CommandError> check_remaining_request_ids(const Context& conte
                                 removed_id, incomplete_count, voter_count));
 }
 
+// The description of a finalization names the module of the member that got the request, which a retry need not share.
+Digest compute_activation_hash(bool is_rollback) {
+  return compute_sha256({is_rollback ? kRollbackDescription : R"({"type":"upgrade.finalize"})"});
+}
+
 // A cancellation matches every command.
 std::optional<Digest> compute_retry_hash(const pb::Command& command) {
   if (command.kind() == pb::Command::CANCEL) return std::nullopt;
+  if (command.kind() == pb::Command::ACTIVATE_MODULE)
+    return compute_activation_hash(command.description() == kRollbackDescription);
   return compute_sha256({store::get_audit_body(command)});
 }
 
+// A trimmed result has only a prefix of its hash.
+bool matches_result(const Digest& retry_hash, const pb::CommandResult& result) {
+  const auto is_recorded = [&](const Digest& hash) { return to_view(hash).starts_with(result.body_sha256()); };
+  if (result.kind() == pb::Command::ACTIVATE_MODULE)
+    return retry_hash == compute_activation_hash(is_recorded(compute_activation_hash(/*is_rollback=*/true)));
+  return result.kind() == pb::Command::CANCEL || is_recorded(retry_hash);
+}
+
 void set_answer(pb::SubmitAnswer& answer, const pb::CommandResult& result, const std::optional<Digest>& retry_hash) {
-  if (retry_hash && result.kind() != pb::Command::CANCEL && !to_view(*retry_hash).starts_with(result.body_sha256())) {
+  if (retry_hash && !matches_result(*retry_hash, result)) {
     *answer.mutable_refused() =
         make_error(ErrorCode::kRequestIdReused,
                    fmt::format("the request id belongs to another command, at log_index {}", result.command_index()));

@@ -27,6 +27,7 @@ StoreSummary open_and_summarize(const fs::path& path, Mode mode) {
   summary.last_position = {log.checkpoint.position().ballot(), log.checkpoint.position().index()};
   if (!log.entries.empty()) summary.last_position = {log.entries.back()->ballot(), log.entries.back()->index()};
   summary.is_intact = log.state.intact();
+  summary.is_recovering = log.state.has_mark() && !log.state.intact();
   return summary;
 }
 

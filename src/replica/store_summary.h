@@ -23,8 +23,9 @@ struct StoreSummary {
   int64_t change_time_ms = 0;
   std::set<MemberId> removed_member_ids;
   std::set<MemberId> voter_ids;
-  bool is_intact = false;  // The member has finished its recovery on this store.
-  std::string damage;      // If it is not empty, the store was readable only up to this error.
+  bool is_intact = false;      // The member has finished its recovery on this store.
+  bool is_recovering = false;  // It has started on this store, and has not finished that recovery.
+  std::string damage;          // If it is not empty, the store was readable only up to this error.
 };
 
 pb::PaxosConfiguration find_last_configuration(const paxos::StoredState& log);

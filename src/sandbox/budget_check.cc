@@ -39,6 +39,11 @@ int64_t count_revocation_growth(const RecordView& records, const Writes& writes,
   return std::clamp<int64_t>(growth.byte_count, 0, kMaxGrowthBytes);
 }
 
+// The module writes these beside a command's own records; see module/bounded_records.h.
+bool is_bounded_record(const pb::Write& write) {
+  return write.key().starts_with("s/checkpoint") || write.key().starts_with("s/former-fence-owner");
+}
+
 }  // namespace
 
 Status check_growth(MapSize previous_size, MapSize size, MapSize limit) {
@@ -55,6 +60,9 @@ Status check_growth(MapSize previous_size, MapSize size, MapSize limit) {
 
 Status check_budget(const RecordView& records, const Writes& writes, int reserve_count) {
   MapSize size = records.get_size();
+  const auto count_write = [&](const pb::Write& write) {
+    size.replace_record(write.key(), records.find_record(write.key()), get_written_value(write));
+  };
   // The module of release 0.4 writes no marks, so its results stay equal to those that a member of 0.4 computes.
   const bool has_removal_mark = std::ranges::any_of(writes, is_removal_mark);
   for (const pb::Write& write : writes) {
@@ -62,10 +70,21 @@ Status check_budget(const RecordView& records, const Writes& writes, int reserve
       if (is_removal_mark(write)) continue;
       size.byte_count -= count_revocation_growth(records, writes, write);
     }
-    size.replace_record(write.key(), records.find_record(write.key()), get_written_value(write));
+    if (!is_bounded_record(write)) count_write(write);
   }
-  return check_growth(records.get_size(), size,
-                      get_size_limit(decode_map_budget(records.find_record(kMapBudgetKey)), reserve_count));
+  const pb::MapBudget budget = decode_map_budget(records.find_record(kMapBudgetKey));
+  Status status = check_growth(records.get_size(), size, get_size_limit(budget, reserve_count));
+  if (!status || std::ranges::none_of(writes, is_bounded_record)) return status;
+  for (const pb::Write& write : writes) {
+    if (is_bounded_record(write)) count_write(write);
+  }
+  // Bounded records may use half of the first reserve, so that they reject no command that fits without them.
+  MapSize limit = get_size_limit(budget, std::max(reserve_count, 1));
+  if (reserve_count == 0) {
+    limit.record_count -= budget.max_records() / kReserveDivisor / 2;
+    limit.byte_count -= budget.max_bytes() / kReserveDivisor / 2;
+  }
+  return check_growth(records.get_size(), size, limit);
 }
 
 std::string encode_map_budget(pb::MapBudget budget, MapSize size) {

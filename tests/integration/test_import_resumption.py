@@ -224,3 +224,21 @@ def test_import_and_undo_work_with_the_module_of_an_earlier_release(create_clust
     log_index = apply_alone(ctl, f"attribute set cluster {prefix}/0 later")
     ctl.run_command(f"undo {log_index} --yes")
     assert list_values(ctl, prefix) == ["imported"] * 2
+
+
+def test_batch_with_its_own_checkpoint_is_refused(ctl, tmp_path, prefix):
+    batch = {"type": "batch", "commands": make_attributes(prefix, 1), "checkpoint": "own:2"}
+    for command in (batch, batch | {"if_checkpoint": "own:1"}):
+        assert "line 1 has checkpoint" in ctl.run_command(f"import {write_commands(tmp_path, [command])}", 2).stderr
+    assert list_values(ctl, prefix) == []
+
+
+def test_checkpoint_does_not_block_an_import_on_a_full_map(create_cluster, tmp_path):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    fences = [{"type": "blocklist.add", "client": f"vm{index}", "instance_id": "1"} for index in range(999)]
+    ctl.cluster.apply_command({"type": "batch", "commands": fences + make_attributes("full", 1)})
+    ctl.run_command(f"budget set --max-records {ctl.get_json('budget show')['records']}")
+    ctl.run_command(f"import {write_commands(tmp_path, make_attributes('full', 1, 'changed'))}")
+    assert list_values(ctl, "full")[0] == "changed"
+    path = write_commands(tmp_path, make_attributes("new", 1))
+    assert "limit_exceeded" in ctl.run_command(f"import {path}", 4).stderr

@@ -153,3 +153,34 @@ def test_revocation_is_acknowledged_only_after_a_majority_has_recorded_it(create
     files[1].rmdir()
     cluster.apply_command(revocation, request_id="revocation")
     assert not any(b"leaked" in file.read_bytes() for file in files[:2])
+
+
+def block_token_file(member):
+    """A directory at its path makes each write of the file fail."""
+    file = member.directory / "tokens.bin"
+    wait_until(lambda: file.exists() and b"leaked" in file.read_bytes(), "the recorded token")
+    file.unlink()
+    file.mkdir()
+
+
+def test_command_that_revokes_nothing_does_not_wait_for_the_token_file(create_cluster):
+    cluster = create_cluster(member_count=1)
+    create_token(cluster, "leaked", "admin")
+    block_token_file(cluster.members[0])
+    for value in ("\u00e9", "token.router"):
+        command = {"type": "attribute.set", "scope": "cluster", "key": "key", "value": value}
+        assert cluster.members[0].send_command(command).status == 200
+
+
+def test_member_without_quorum_does_not_acknowledge_the_retry_of_a_revocation(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    create_token(cluster, "leaked", "admin")
+    for other in cluster.members[1:]:
+        block_token_file(other)
+    revocation = {"type": "token.revoke", "name": "leaked"}
+    assert member.send_command(revocation, request_id="revocation").status == 504
+    wait_until(lambda: member.get("/v1/commands/revocation").status == 200, "the recorded result")
+    cluster.kill_nodes(cluster.members[1:])
+    wait_until(lambda: member.get("/v1/flags").json["stale"], "the loss of quorum")
+    assert member.send_command(revocation, request_id="revocation").status in (503, 504)

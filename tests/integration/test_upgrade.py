@@ -164,3 +164,22 @@ def test_module_that_traps_on_everything_is_repaired_by_an_upgrade(cluster):
         assert finalize_upgrade(member)["status"] == "applied"
         subscriber.wait_for_epoch(cluster.apply_command(make_pool_creation("a", 3))["epoch"])
     wait_until(lambda: not list_items(member, "/v1/blocklist"), "the controller to retry the expiry")
+
+
+def test_retry_of_a_finalization_gets_its_result_from_a_member_of_another_release(create_cluster):
+    member = create_cluster(member_count=1).members[0]
+
+    def send_finalization(request_id, **fields):
+        return member.send_request("POST", "/v1/upgrade/finalize", fields, request_id=request_id)
+
+    replace_program(member, NEW_PROGRAM)
+    wait_until(lambda: member.get("/v1/upgrade").json["can_finalize"], "the member to offer the module")
+    wait_until(lambda: send_finalization("finalize").status == 200, "the finalization")
+    result = send_finalization("finalize").json
+    wait_until(lambda: send_finalization("rollback", rollback=True).status == 200, "the rollback")
+    member.cluster.apply_command({"type": "attribute.set", "scope": "cluster", "key": "migrated", "value": "1"})
+    replace_program(member, OLD_PROGRAM)
+    assert send_finalization("finalize").json == result
+    assert send_finalization("rollback", rollback=True).status == 200
+    assert send_finalization("finalize", rollback=True).json["error"]["code"] == "request_id_reused"
+    assert send_finalization("rollback").json["error"]["code"] == "request_id_reused"

@@ -26,6 +26,12 @@ def import_file(invocation: Invocation) -> Any:
     if (batch_size := invocation.options.batch_size) > MAX_BATCH_SIZE:
         raise UsageError(f"--batch-size is {batch_size}, and the maximum is {MAX_BATCH_SIZE}")
     entries = read_commands(invocation.options.file)
+    for entry in entries:
+        if entry.command.keys() & {"checkpoint", "if_checkpoint"}:
+            raise UsageError(
+                f"line {entry.line_number} has checkpoint or if_checkpoint, which import sets itself; remove them, "
+                "or use `command submit`"
+            )
     splitter = BatchSplitter(entries)
     if invocation.options.dry_run:
         return _preview_batches(invocation, splitter, list(splitter.iterate_batches(None, batch_size)))

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "paxos/configuration.h"
+#include "protocol/revoking_commands.h"
 
 namespace clustermap::replica {
 namespace {
@@ -10,14 +11,12 @@ namespace {
 constexpr std::chrono::seconds kRecordingTimeout{5};
 constexpr std::chrono::milliseconds kRequestInterval{100};
 
-// Only the module parses a body, so this also accepts one with an escape that could hide the command's type.
 bool may_revoke_credential(const pb::Command& command, MemberId own_id) {
   // The peers of a removed member close its connections, and record the removal in members.bin.
   if (command.kind() == pb::Command::REMOVE_MEMBER) return command.member_id() != own_id;
   if (command.kind() != pb::Command::MAP)
     return command.kind() == pb::Command::REPAIR || command.kind() == pb::Command::CANCEL;
-  return std::ranges::any_of(std::array{"token.r", "relay.remove", "\\u00"},
-                             [&](const char* text) { return command.body().find(text) != std::string::npos; });
+  return may_contain_revocation(command.body());
 }
 
 bool is_applied(const pb::SubmitAnswer& answer) { return answer.has_result() && !answer.result().has_error(); }
@@ -25,17 +24,22 @@ bool is_applied(const pb::SubmitAnswer& answer) { return answer.has_result() && 
 }  // namespace
 
 void RevocationGate::submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
-  if (std::ranges::any_of(submit.commands(),
-                          [&](const auto& command) { return may_revoke_credential(command, member_id_); }))
-    on_reply = std::bind_front(&RevocationGate::delay_reply, this, std::move(on_reply));
+  std::vector<int> answer_indexes;
+  for (int index = 0; index < submit.commands_size(); ++index) {
+    if (may_revoke_credential(submit.commands(index), member_id_)) answer_indexes.push_back(index);
+  }
+  if (!answer_indexes.empty())
+    on_reply = std::bind_front(&RevocationGate::delay_reply, this, std::move(on_reply), std::move(answer_indexes));
   node_.submit_commands(std::move(submit), std::move(on_reply));
 }
 
-void RevocationGate::delay_reply(const SubmitHandler& on_reply, pb::ReplicaEvent::SubmitReply reply) {
+void RevocationGate::delay_reply(const SubmitHandler& on_reply, std::vector<int> answer_indexes,
+                                 pb::ReplicaEvent::SubmitReply reply) {
+  std::erase_if(answer_indexes,
+                [&](int index) { return index >= reply.answers_size() || !is_applied(reply.answers(index)); });
   uint64_t command_index = 0;
-  for (const pb::SubmitAnswer& answer : reply.answers()) {
-    if (is_applied(answer)) command_index = std::max(command_index, answer.result().command_index());
-  }
+  for (const int index : answer_indexes)
+    command_index = std::max(command_index, reply.answers(index).result().command_index());
   if (command_index == 0) return on_reply(std::move(reply));
   // A member of release 0.4 records within 200 ms, and confirms nothing.
   std::set<MemberId> other_release_ids;
@@ -47,8 +51,8 @@ void RevocationGate::delay_reply(const SubmitHandler& on_reply, pb::ReplicaEvent
       other_release_ids.insert(member.id());
   }
   revocations_.require_index(command_index);
-  delayed_replies_.push_back(
-      {std::move(reply), on_reply, command_index, std::move(other_release_ids), net::Clock::now() + kRecordingTimeout});
+  delayed_replies_.push_back({std::move(reply), on_reply, std::move(answer_indexes), command_index,
+                              std::move(other_release_ids), net::Clock::now() + kRecordingTimeout});
 }
 
 bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessage& message) {
@@ -89,9 +93,9 @@ bool RevocationGate::try_send_reply(DelayedReply& delayed) {
     }
     return false;
   }
-  for (pb::SubmitAnswer& answer : *delayed.reply.mutable_answers()) {
-    if (is_recorded || !is_applied(answer)) continue;
-    *answer.mutable_unknown() =
+  if (is_recorded) delayed.answer_indexes.clear();
+  for (const int index : delayed.answer_indexes) {
+    *delayed.reply.mutable_answers(index)->mutable_unknown() =
         make_error(ErrorCode::kTimeout, fmt::format("the command is in effect, but no majority of the members has "
                                                     "written tokens.bin and revocations.bin within {} s",
                                                     kRecordingTimeout.count()));

@@ -25,13 +25,14 @@ class RevocationGate {
   struct DelayedReply {
     pb::ReplicaEvent::SubmitReply reply;
     SubmitHandler on_reply;
+    std::vector<int> answer_indexes;  // Of the applied revocations in `reply`.
     CommandIndex command_index;
     std::set<MemberId> confirmed_ids;
     net::Clock::time_point deadline;
     net::Clock::time_point next_request_time{};
   };
 
-  void delay_reply(const SubmitHandler& on_reply, pb::ReplicaEvent::SubmitReply reply);
+  void delay_reply(const SubmitHandler& on_reply, std::vector<int> answer_indexes, pb::ReplicaEvent::SubmitReply reply);
   // Returns true once it has called the handler.
   bool try_send_reply(DelayedReply& delayed);
 

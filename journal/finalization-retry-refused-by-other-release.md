@@ -1,0 +1,12 @@
+# A member of another release refused the retry of a finalization
+
+**Found by.** A model testing upgrades.
+
+**Symptom.** During a rollback, the retry of an applied finalization got 422 `request_id_reused` from one member.
+
+**Cause.** The leader compared the hash of the description, which names the module of the member that got the request.
+
+**Fix.** The leader compares only whether both are finalizations or both are rollbacks. The stored hash is unchanged, because
+members of 0.4 compute it too. A leader of 0.4 still refuses; `GET /v1/commands/ID` then has the result.
+
+**Test.** `tests/integration/test_upgrade.py`: `test_retry_of_a_finalization_gets_its_result_from_a_member_of_another_release`.
