@@ -38,8 +38,15 @@ CacheWriter::CacheWriter(const std::filesystem::path& directory)
       cache_(directory, os::read_boot_id(), /*compaction_ratio=*/1,
              MarkCopyOptions{.is_authoritative = is_shared_memory_persistent()}),
       wait_budget_(kMaxWaitFraction, Seconds(kStallDuration).count()) {
+  try_start_thread();
+}
+
+bool CacheWriter::try_start_thread() try {
   const os::SignalBlocker blocker;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 VerifiedEpochPtr CacheWriter::load_epoch(SectionMask sections) {
@@ -98,6 +105,7 @@ void CacheWriter::queue_write(const std::function<void()>& update_batch) {
   ++queued_count_;
   lock.unlock();
   condition_.notify_all();
+  if (!thread_.joinable() && !try_start_thread()) write_queued_batches();
 }
 
 void CacheWriter::wait_for_writes() {
@@ -114,28 +122,44 @@ void CacheWriter::run_writer(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     condition_.wait_for(lock, stop_token, kPollInterval, [this] { return written_count_ != queued_count_; });
     is_stopping = stop_token.stop_requested();
-    const uint64_t queued_count = queued_count_;
-    const Batch batch = std::exchange(batch_, {});
     lock.unlock();
-    std::string error = write_batch(batch);
-    lock.lock();
-    error_ = std::move(error);
-    written_count_ = queued_count;
-    lock.unlock();
-    condition_.notify_all();
+    write_queued_batches();
   }
 }
 
-std::string CacheWriter::write_batch(const Batch& batch) try {
-  const std::lock_guard lock(file_mutex_);
-  const WriteScope scope(batch_start_time_);
+void CacheWriter::write_queued_batches() {
+  std::unique_lock lock(mutex_);
+  const uint64_t queued_count = queued_count_;
+  lock.unlock();
+  std::string error;
+  try {
+    const std::lock_guard file_lock(file_mutex_);
+    const WriteScope scope(batch_start_time_);
+    write_current_batch();
+    lock.lock();
+    current_batch_ = std::exchange(batch_, {});
+    lock.unlock();
+    write_current_batch();
+    error = cache_.get_error();
+  } catch (const std::bad_alloc&) {
+    error = "out of memory";  // Short enough to need no allocation.
+  }
+  lock.lock();
+  error_ = std::move(error);
+  written_count_ = queued_count;
+  lock.unlock();
+  condition_.notify_all();
+}
+
+// A retry may append a delta twice, which loading ignores.
+void CacheWriter::write_current_batch() {
+  if (!current_batch_) return;
+  const Batch& batch = *current_batch_;
   if (batch.revocations) cache_.store_revocations(*batch.revocations);
   if (batch.permitted_sections) cache_.store_permitted_sections(*batch.permitted_sections);
   if (batch.has_first_index_mark) cache_.store_first_index_mark(*batch.has_first_index_mark);
   cache_.store_batch(batch.epochs);
-  return cache_.get_error();
-} catch (const std::bad_alloc&) {
-  return "out of memory";  // Short enough to need no allocation.
+  current_batch_.reset();
 }
 
 }  // namespace clustermap::client

@@ -9,8 +9,8 @@
 namespace clustermap::client {
 
 // The MapCache of a library, with a thread that writes its files. The caller waits for a write only up to a timeout, so
-// a healthy disk has each epoch before the application, and a slow or stalled one does not stop the event loop. The
-// functions are those of MapCache. Not thread-safe.
+// a healthy disk has each epoch before the application, and a slow or stalled one does not stop the event loop. While
+// no thread can be started, the caller writes. The functions are those of MapCache. Not thread-safe.
 class CacheWriter {
  public:
   // Throws as MapCache does.
@@ -46,12 +46,15 @@ class CacheWriter {
   void queue_write(const std::function<void()>& update_batch);
   void wait_for_writes();
   void run_writer(const std::stop_token& stop_token);
-  std::string write_batch(const Batch& batch);
+  bool try_start_thread();
+  void write_queued_batches();
+  void write_current_batch();
 
   const std::filesystem::path directory_;
   MapCache cache_;
-  std::mutex file_mutex_;    // Guards `cache_`, except for its mark.
-  TokenBucket wait_budget_;  // In seconds.
+  std::optional<Batch> current_batch_;  // Is kept for a retry if memory is exhausted.
+  std::mutex file_mutex_;               // Guards `current_batch_` and `cache_`, except for its mark.
+  TokenBucket wait_budget_;             // In seconds.
   std::atomic<Clock::time_point> batch_start_time_ = Clock::time_point::max();
   std::atomic<Clock::time_point> mark_start_time_ = Clock::time_point::max();
 

@@ -54,7 +54,12 @@ std::function<void(const SubscriptionStatus&)> split_status(std::function<void(c
           previous = SubscriptionStatus()](const SubscriptionStatus& status) mutable {
     if (!status.ClientStatus::operator==(previous)) on_client(status);
     if (status.daemon != previous.daemon) on_daemon(status.daemon);
-    previous = status;
+    try {
+      previous = status;
+    } catch (const std::bad_alloc&) {
+      // No status has these messages, so the next one calls both handlers.
+      previous.error_message = previous.daemon.message = "?";
+    }
   };
 }
 

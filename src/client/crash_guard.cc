@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 // The longest step, which indexes a map at the budget, takes well under a second.
 constexpr itimerval kCpuLimit{.it_value = {.tv_sec = 10}};
 constexpr std::chrono::seconds kMaxTrialDuration = 10min;
+constexpr auto kExitCheckInterval = 100ms;
 
 // The application's handlers must not run in the child.
 void restore_default_signals() {
@@ -97,19 +98,34 @@ Status CrashGuard::start_child(const Trial& trial) {
   if (process_id == 0) run_child(trial, write_end.get());
   const auto child = children_.insert(children_.end(), {process_id, std::move(read_end), trial.on_result});
   // epoll reports a hang-up without being asked to.
-  poller_.watch_descriptor(child->pipe.get(), 0, [this, child] {
-    const Status status = reap_child(*child);
-    const auto on_result = std::move(child->on_result);
-    children_.erase(child);
-    on_result(status);
-  });
+  poller_.watch_descriptor(child->pipe.get(), 0, [this, child] { finish_child(child); });
+  if (children_.size() == 1) schedule_exit_check();
   return {};
+}
+
+// A pipe is not hung up if a concurrent fork() of the application has copied its write end.
+void CrashGuard::schedule_exit_check() {
+  exit_timer_.start_at(net::Clock::now() + kExitCheckInterval, [this] {
+    if (!children_.empty()) schedule_exit_check();
+    for (auto next_child = children_.begin(); next_child != children_.end();) {
+      const auto child = next_child++;
+      const pid_t result = waitpid(child->process_id, &child->exit_status, WNOHANG);
+      if (result > 0 || (result < 0 && errno == ECHILD)) finish_child(child);
+    }
+  });
+}
+
+void CrashGuard::finish_child(std::list<Child>::iterator child) {
+  const Status status = reap_child(*child);
+  const auto on_result = std::move(child->on_result);
+  children_.erase(child);
+  on_result(status);
 }
 
 // Success is read from the pipe, because the application may reap the child or ignore SIGCHLD.
 Status CrashGuard::reap_child(const Child& child) {
   poller_.unwatch_descriptor(child.pipe.get());
-  int exit_status = 0;
+  int exit_status = child.exit_status;
   TEMP_FAILURE_RETRY(waitpid(child.process_id, &exit_status, 0));
   if (char result = 0; read(child.pipe.get(), &result, 1) == 1) return {};
   if (WIFSIGNALED(exit_status) && (WTERMSIG(exit_status) == SIGKILL || WTERMSIG(exit_status) == SIGALRM)) {

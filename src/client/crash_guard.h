@@ -36,14 +36,18 @@ class CrashGuard {
     pid_t process_id;
     UniqueDescriptor pipe;  // Gets one byte after the last step, and is hung up at the child's exit.
     std::function<void(const Status&)> on_result;
+    int exit_status = 0;
   };
 
   void start_next_trial();
   Status start_child(const Trial& trial);
+  void schedule_exit_check();
+  void finish_child(std::list<Child>::iterator child);
   Status reap_child(const Child& child);
 
   net::Poller& poller_;
   net::Poller::Timer start_timer_;
+  net::Poller::Timer exit_timer_{poller_};
   std::list<Trial> waiting_trials_;
   std::list<Child> children_;
 };

@@ -84,7 +84,13 @@ auto MapSource::read_slot(const auto& read) const {
     return read(private_slot);
   }
   if (slot.origin.get() != origin_ || (slot.origin->reader && slot.origin->reader->get_sequence() != slot.sequence)) {
-    refresh_slot(slot);
+    try {
+      refresh_slot(slot);
+    } catch (...) {
+      slot.origin = nullptr;  // `slot.state` is incomplete.
+      slot.is_busy.store(false, std::memory_order_release);
+      throw;
+    }
   }
   auto result = read(slot);
   slot.is_busy.store(false, std::memory_order_release);
@@ -113,6 +119,7 @@ TimePoint MapSource::get_confirmation_time() const {
 }
 
 ClusterMap MapSource::close_origin() {
+  origins_.reserve(origins_.size() + 1);  // An origin cannot be closed twice, so replace_origin() must not throw.
   Origin& origin = *origins_.back();
   if (!origin.reader) return *origin.minimum_map;
   confirmation_time_ = get_confirmation_time();

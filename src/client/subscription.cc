@@ -89,7 +89,10 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
 }
 
 Subscription::~Subscription() {
-  if (cache_ && reader_) cache_->try_raise_mark(get_map().get_epoch(), false);
+  try {
+    if (cache_ && is_following_store_) cache_->try_raise_mark(get_map().get_epoch(), false);
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the mark stays deferred to the agent.
+  }
 }
 
 void Subscription::start_connections() {
@@ -125,24 +128,34 @@ void Subscription::run_or_restart(const std::function<void()>& work) try {
   restart_connections(error.what());
 }
 
-// The exception has left a connection in an unknown state.
-void Subscription::restart_connections(const char* cause) {
+// The exception has left a connection in an unknown state. The timer is started before the first allocation.
+void Subscription::restart_connections(const char* cause) try {
   attachment_.reset();
+  fallback_timer_.cancel();
+  // The exception may have prevented the restart of `notice_timer_` or `peering_timer_`.
+  if (notice_state_ == NoticeState::kRepeating) notice_state_ = NoticeState::kAwaitingMap;
+  poller_.start_recovery_timer(net::Clock::now() + kAgentRestartTime, [this] {
+    start_connections();
+    if (peering_requests_) send_peering_requests();
+  });
   set_state(SourceState::kAwaitingFallback);
   source_.set_confirmation_time(feed::kNeverConfirmed);
-  fallback_timer_.start_at(net::Clock::now() + kAgentRestartTime, [this] { start_connections(); });
   record_failure({ErrorCode::kIoError, cause}, 0);
   on_change_();
+} catch (const std::bad_alloc&) {
+  record_failure({ErrorCode::kIoError, "out of memory"}, 0);  // Short enough to need no allocation.
 }
 
 void Subscription::set_state(SourceState state) {
   if (std::exchange(state_, state) != state) fallback_timer_.cancel();
   if (state != SourceState::kDirect) direct_.reset();
-  if (state == SourceState::kAttached || !reader_) return;
+  if (state == SourceState::kAttached) return;
+  reader_.reset();
+  if (!is_following_store_) return;
   source_.detach_reader();
   source_.set_confirmation_time(feed::kNeverConfirmed);
-  reader_.reset();
   if (cache_) cache_->try_raise_mark(get_map().get_epoch(), false);
+  is_following_store_ = false;
 }
 
 bool Subscription::is_forked() const { return process_fork_count.load(std::memory_order_relaxed) != fork_count_; }
@@ -245,11 +258,12 @@ bool Subscription::is_cut_off() const {
 // A relay that lags, or whose member was removed, has an earlier list.
 void Subscription::handle_revocations(const pb::Revocations& revocations) {
   if (revocations.epoch() <= revocations_.epoch()) return;
-  const bool has_changed = !std::ranges::equal(revocations.subjects(), revocations_.subjects());
-  revocations_ = revocations;
-  if (!has_changed) return;
-  revoked_records_ = decode_revocations(revocations_);
-  if (cache_) cache_->store_revocations(revocations_);
+  if (!std::ranges::equal(revocations.subjects(), revocations_.subjects())) {
+    revoked_records_ = decode_revocations(revocations);
+    if (cache_) cache_->store_revocations(revocations);
+  }
+  // Comes last, so that the next connection's list is not ignored after an exception.
+  revocations_ = pb::Revocations(revocations);
 }
 
 bool Subscription::handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) {
@@ -282,6 +296,7 @@ Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors
     for (const pb::HistoryQuery& query : unanswered_queries_) attachment_->request_history(query);
   }
   reader_ = *std::move(reader);
+  is_following_store_ = true;
   attach_reader();
   return {};
 }

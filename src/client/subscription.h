@@ -177,6 +177,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   net::Poller::Timer status_timer_{poller_};
   net::Poller::Timer fallback_timer_{poller_};
   std::optional<StoreReader> reader_;  // Exactly in kAttached.
+  bool is_following_store_ = false;    // Of `source_`. It outlasts `reader_` if detaching throws.
   feed::Duration clock_offset_{};
   std::optional<Attachment> attachment_;
   std::unique_ptr<DirectConnection> direct_;  // Exactly in kDirect.

@@ -53,9 +53,18 @@ void Poller::unwatch_descriptor(int descriptor) {
   if (getpid() == process_id_) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
+void Poller::start_recovery_timer(Clock::time_point time, Callback callback) {
+  recovery_time_ = time;
+  recovery_callback_ = std::move(callback);
+  arm_timer_descriptor();
+}
+
 void Poller::run_first_timer() {
   Callback callback = [] {};
-  if (!schedule_.empty() && schedule_.begin()->first <= Clock::now()) {
+  if (recovery_callback_ && recovery_time_ <= Clock::now()) {
+    recovery_time_ = Clock::time_point::max();
+    callback = std::exchange(recovery_callback_, nullptr);
+  } else if (!schedule_.empty() && schedule_.begin()->first <= Clock::now()) {
     callback = std::move(schedule_.extract(schedule_.begin()).mapped());
   }
   arm_timer_descriptor();
@@ -65,9 +74,10 @@ void Poller::run_first_timer() {
 // Setting the timer also clears its readiness.
 void Poller::arm_timer_descriptor() {
   itimerspec setting{};
-  if (!schedule_.empty()) {
+  const auto first_time = schedule_.empty() ? recovery_time_ : std::min(recovery_time_, schedule_.begin()->first);
+  if (first_time != Clock::time_point::max()) {
     // A value of zero would disarm the timer.
-    const auto time = std::max(schedule_.begin()->first.time_since_epoch(), Clock::duration(1));
+    const auto time = std::max(first_time.time_since_epoch(), Clock::duration(1));
     setting.it_value = {time / std::chrono::seconds(1), (time % std::chrono::seconds(1)).count()};
   }
   timerfd_settime(timer_descriptor_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);

@@ -44,6 +44,9 @@ class Poller {
   // Call it before closing `descriptor`.
   void unwatch_descriptor(int descriptor);
 
+  // As Timer::start_at() of one built-in timer, but allocates no memory.
+  void start_recovery_timer(Clock::time_point time, Callback callback);
+
  private:
   void run_first_timer();
   void arm_timer_descriptor();
@@ -53,6 +56,8 @@ class Poller {
   UniqueDescriptor timer_descriptor_;
   std::map<int, Callback> callbacks_;
   Schedule schedule_;
+  Clock::time_point recovery_time_ = Clock::time_point::max();
+  Callback recovery_callback_;
 };
 
 }  // namespace clustermap::net

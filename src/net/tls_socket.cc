@@ -122,10 +122,13 @@ TlsSocket::TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_h
   is_connecting_ = true;
 }
 
-TlsSocket::~TlsSocket() {  // NOLINT(bugprone-exception-escape): only exhausted memory throws.
+TlsSocket::~TlsSocket() {
   if (records_ && getpid() == process_id_) {
-    records_->encrypt_closing_alert(unsent_);
-    ::send(descriptor_, unsent_.data(), unsent_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    try {
+      records_->encrypt_closing_alert(unsent_);
+      ::send(descriptor_, unsent_.data(), unsent_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): without memory, the alert is omitted.
+    }
   }
   ::close(descriptor_);
 }

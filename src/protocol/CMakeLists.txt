@@ -3,9 +3,16 @@ file(MAKE_DIRECTORY ${GENERATED_DIRECTORY})
 foreach(schema IN LISTS schemas)
   cmake_path(GET schema STEM stem)
   set(outputs ${GENERATED_DIRECTORY}/protocol/${stem}.pb.cc ${GENERATED_DIRECTORY}/protocol/${stem}.pb.h)
+  set(patch_command "")
+  # libclustermap uses these two, and continues after std::bad_alloc.
+  if(stem MATCHES "^(agent|subscriber)$")
+    set(patch_command COMMAND sed -i -f ${CMAKE_CURRENT_SOURCE_DIR}/reorder_oneof_allocation.sed
+                      ${GENERATED_DIRECTORY}/protocol/${stem}.pb.h)
+  endif()
   add_custom_command(
     OUTPUT ${outputs}
     COMMAND protobuf::protoc --proto_path ${PROJECT_SOURCE_DIR}/src --cpp_out ${GENERATED_DIRECTORY} ${schema}
+    ${patch_command}
     DEPENDS ${schema})
   list(APPEND generated_sources ${outputs})
 endforeach()

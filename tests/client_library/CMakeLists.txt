@@ -8,3 +8,6 @@ set_target_properties(c-driver PROPERTIES LINKER_LANGUAGE CXX)
 
 add_executable(global-client global_client.cc)
 target_link_libraries(global-client PRIVATE clustermap::client)
+
+add_executable(allocation-driver allocation_driver.cc)
+target_link_libraries(allocation-driver PRIVATE clustermap::client)

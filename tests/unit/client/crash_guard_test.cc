@@ -43,6 +43,23 @@ TEST(CrashGuardDeathTest, SkipsTheTrialOnlyIfTheProcessMayNeverFork) {
   EXPECT_EXIT(run_trial_without_fork(EAGAIN), testing::ExitedWithCode(1), "");
 }
 
+// Exits with 0 if a trial succeeds although a child of the application holds its pipe.
+[[noreturn]] void run_trial_with_concurrent_fork() {
+  alarm(30);
+  const auto fork_idle_child = [] {
+    const pid_t parent_id = getpid();
+    if (_Fork() != 0) return;
+    while (getppid() == parent_id) poll(nullptr, 0, 10);
+    _exit(0);
+  };
+  pthread_atfork(fork_idle_child, nullptr, nullptr);
+  _exit(run_trial([] {}, /*passes_without_fork=*/false) ? 0 : 1);
+}
+
+TEST(CrashGuardDeathTest, AConcurrentForkDoesNotBlockATrial) {
+  EXPECT_EXIT(run_trial_with_concurrent_fork(), testing::ExitedWithCode(0), "");
+}
+
 // Exits with 0 once this process indexes the epoch, or with 1 after 30 s.
 [[noreturn]] void index_marked_cache_without_fork(const std::filesystem::path& directory) {
   CacheWriter cache(directory);

@@ -1,0 +1,81 @@
+"""The library in a process that can allocate no memory, or start no thread."""
+
+import pytest
+
+from harness import wait_until
+from harness.agents import Host
+from harness.epochs import advance_epoch
+
+UNLIMITED = 1 << 62
+
+
+@pytest.fixture
+def host(create_cluster):
+    with Host(create_cluster(member_count=1), "host0") as host:
+        host.attach_client("vm")
+        yield host
+
+
+@pytest.fixture
+def start_driver(host, start_program):
+    def start_process(cache_directory="", agent_socket="", **options):
+        arguments = (host.cluster.client_config_file, host.key_file, cache_directory, agent_socket)
+        return start_program("allocation-driver", *arguments, **options)
+
+    return start_process
+
+
+def wait_for_update(driver, epoch, main_budget=UNLIMITED, other_budget=UNLIMITED):
+    def has_epoch():
+        response = driver.exchange_line(f"{main_budget} {other_budget}")
+        assert response, f"the driver ended with status {driver.wait()}"
+        return int(response) >= epoch
+
+    wait_until(has_epoch, f"epoch {epoch}")
+
+
+@pytest.mark.parametrize("uses_agent", [True, False], ids=["attached", "direct"])
+def test_client_recovers_after_all_allocations_have_failed(host, start_driver, tmp_path, uses_agent):
+    agent_socket = host.agent.socket_path if uses_agent else ""
+    drivers = [start_driver(tmp_path / f"cache{index}", agent_socket) for index in range(16)]
+    epoch = advance_epoch(host.cluster)
+    for index, driver in enumerate(drivers):
+        wait_for_update(driver, epoch)
+        wait_for_update(driver, epoch, main_budget=max(0, index - 1))
+    drivers.pop(0).expect_clean_exit()
+    for _ in range(3):
+        epoch = advance_epoch(host.cluster)
+    wait_for_update(start_driver(agent_socket=agent_socket), epoch)
+    for driver in drivers:
+        wait_for_update(driver, 0)
+    epoch = advance_epoch(host.cluster)
+    for driver in drivers:
+        wait_for_update(driver, epoch)
+        driver.expect_clean_exit()
+
+
+def test_cache_has_the_epochs_for_which_its_thread_lacked_memory(host, start_driver, tmp_path):
+    driver = start_driver(tmp_path)
+    wait_for_update(driver, advance_epoch(host.cluster))
+    driver.expect_clean_exit()
+    # Only the first delta of a process needs memory, for the segment's path.
+    driver = start_driver(tmp_path)
+    wait_for_update(driver, 1, other_budget=0)
+    epoch = advance_epoch(host.cluster)
+    wait_for_update(driver, epoch, other_budget=0)
+    wait_for_update(driver, epoch)
+    driver.expect_clean_exit()
+    host.cluster.kill_nodes()
+    wait_for_update(start_driver(tmp_path), epoch)
+
+
+def test_cache_works_while_no_thread_can_be_started(host, start_driver, tmp_path):
+    # RLIMIT_NPROC does not apply to root. A thread's stack has the size of RLIMIT_STACK, and counts as data.
+    without_threads = ["prlimit", f"--stack={1 << 30}", f"--data={1 << 29}"]
+    for wrapper_command in ([], without_threads):
+        driver = start_driver(tmp_path, wrapper_command=wrapper_command)
+        epoch = advance_epoch(host.cluster)
+        wait_for_update(driver, epoch)
+        driver.expect_clean_exit()
+    host.cluster.kill_nodes()
+    wait_for_update(start_driver(tmp_path), epoch)
