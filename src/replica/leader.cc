@@ -160,6 +160,7 @@ void Leader::close_unbound_command(OpenCommand& open, const auto& write_answer) 
   pb::Command command = std::move(*cancellations.front().cancellation);
   for (Waiter& waiter : cancellations) waiter.cancellation.reset();
   std::unique_ptr<OpenCommand> open_cancellation = open_command(command, open.request_key);
+  open_cancellation->set_earlier_wait(context_.now - cancellations.front().submission->start_time);
   open_cancellation->waiters = std::move(cancellations);
   queue_command(std::move(command), std::move(open_cancellation));
 }
@@ -248,7 +249,7 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
 void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
   const auto submission = std::make_shared<Submission>();
   submission->origin_id = origin_id;
-  submission->earlier_wait = std::chrono::milliseconds(forward.waited_ms());
+  submission->start_time = context_.now - std::chrono::milliseconds(forward.waited_ms());
   submission->reply.set_session(forward.session());
   submission->reply.set_attempt(forward.attempt());
   pb::ReplicaEvent::SubmitReply& reply = *submission->reply.mutable_reply();
@@ -300,7 +301,7 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
     held_activation_ = std::move(open);
   } else {
     std::unique_ptr<OpenCommand> open = open_command(command, std::move(request_key));
-    open->set_earlier_wait(waiter.submission->earlier_wait);
+    open->set_earlier_wait(context_.now - waiter.submission->start_time);
     add_waiter(*open, std::move(waiter));
     queue_command(std::move(command), std::move(open));
   }

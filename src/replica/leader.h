@@ -39,7 +39,7 @@ class Leader {
     MemberId origin_id = 0;
     pb::ForwardReply reply;
     size_t unanswered_count = 0;
-    Duration earlier_wait{};
+    Duration start_time{};  // When its member got it, possibly under an earlier leader.
   };
   struct Waiter {
     std::shared_ptr<Submission> submission;

@@ -17,6 +17,8 @@ from harness.tokens import create_token
 
 _NUMBERS = itertools.count()
 WAITING_WRITE_COUNT = 12
+WAIT_BEFORE_CANCELLATION_S = 0.5
+WAIT_BEFORE_LATER_WRITES_S = 3.7
 WAIT_BEFORE_TRANSFER_S = 3.5
 
 
@@ -182,6 +184,33 @@ def test_wait_of_a_bulk_write_does_not_start_again_at_a_new_leader(cluster):
         codes = wait_until(transfer_during_wait, "a transfer while bulk writes wait")
     wait_until(lambda: send_bulk_change() is None, "admission afterwards")
     assert "overloaded" in codes and "timeout" not in codes
+
+
+def test_wait_of_a_cancellation_does_not_start_again_when_its_command_is_refused(cluster):
+    member = cluster.members[0]
+
+    def send_bulk_change(request_id):
+        return member.send_command(make_bulk_change(), request_id=request_id).json.get("error", {}).get("code")
+
+    def cancel_command(request_id):
+        return member.send_request("POST", f"/v1/commands/{request_id}/cancel").json.get("error", {}).get("code")
+
+    def cancel_during_wait():
+        """Returns the error codes of the cancellations of refused writes, behind which later writes were waiting."""
+        request_ids = [f"bulk-{next(_NUMBERS)}" for _ in range(WAITING_WRITE_COUNT)]
+        with ThreadPoolExecutor(3 * WAITING_WRITE_COUNT) as executor:
+            write_codes = executor.map(send_bulk_change, request_ids)
+            time.sleep(WAIT_BEFORE_CANCELLATION_S)
+            cancellation_codes = executor.map(cancel_command, request_ids)
+            time.sleep(WAIT_BEFORE_LATER_WRITES_S)
+            list(executor.map(send_bulk_change, [f"later-{request_id}" for request_id in request_ids]))
+        return {code for write_code, code in zip(write_codes, cancellation_codes) if write_code == "overloaded"}
+
+    with connect_lagging_daemons(cluster, ["east", "east", "west", "west"]):
+        wait_until(lambda: send_bulk_change(f"bulk-{next(_NUMBERS)}") == "overloaded", "a refusal")
+        codes = wait_until(cancel_during_wait, "the refusal of a write with a waiting cancellation")
+    wait_until(lambda: send_bulk_change(f"bulk-{next(_NUMBERS)}") is None, "admission afterwards")
+    assert "cancelled" in codes and "timeout" not in codes
 
 
 def test_a_command_is_charged_for_what_it_publishes(cluster):
