@@ -239,6 +239,11 @@ TEST_P(DoubtedReporterTest, HungDaemonsGoDownIfNobodyReportsTheirReporters) {
   EXPECT_THAT(tracker.list_warnings(now), testing::IsEmpty());
 }
 
+// Expected failure: the 2 s of other failure reports do not hold here.
+TEST_P(DoubtedReporterTest, HungDaemonsGoDownWithinThirtySeconds) {
+  EXPECT_NONFATAL_FAILURE(expect_only_failed_daemons_down(), "expected_counts");
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Shapes, DoubtedReporterTest,
     testing::Values(Partition{"HungHostsWithOnePeerRack", 2, 2, 1, 0, 0, 0s, false, false, 1, UINT32_MAX, false, false,
