@@ -121,18 +121,28 @@ names the last commit that changed its substance.
 One file for each: who found it, how it showed, its cause, its fix or the failed attempts, and its test.
 
 - [600 failure reports made five epochs](five-failure-epochs.md)
+- [A bare majority takes no write over a link of 30 kB/s](repeated-chunks-on-a-slow-link.md)
 - [A barrier never succeeded after an agent's mirror led its feed](barrier-after-leading-mirror.md)
+- [A barrier skipped a pool that had changed its device class](barrier-skipped-a-moved-pool.md)
 - [A barrier succeeded while daemons that were declared stopped still served](barrier-after-declared-stop.md)
 - [A barrier took a deferred epoch for a trimmed one](barrier-took-deferred-epoch-for-trimmed.md)
+- [A batch of fence removals exceeded its fuel](fence-removals-exceeded-the-fuel.md)
 - [A bulk write's 5 s started again at each leader](bulk-write-waited-at-each-leader.md)
 - [A cache that lost its unsynced writes without a reboot went backwards](cache-loses-unsynced-writes.md)
+- [A cache write beyond `RLIMIT_FSIZE` ended a C application](cache-write-raised-sigxfsz.md)
+- [A cache's new snapshot deleted the deltas that followed it](snapshot-unlinked-open-segment.md)
+- [A cached client did not open at a thread limit](cache-required-a-thread.md)
 - [A canary's restart caused a false hash mismatch](merged-delta-behind-mirror.md)
 - [A cancellation answered `rejected`, and the command was then applied](cancellation-rejected-then-applied.md)
+- [A cancellation's 5 s started again](cancellation-waited-twice.md)
 - [A candidate that needed a stalled disk blocked every election](stalled-candidate.md)
 - [A client in a global variable crashed at exit](global-client-at-exit.md)
 - [A client showed an owner, but was not protected](owner-without-protection.md)
+- [A client whose sections changed never left a stale relay](changed-sections-behind-stale-relay.md)
 - [A client with a restricted grant could not load its own cache](cache-with-restricted-grant.md)
+- [A cut-off member denied an acknowledged epoch](stale-member-denied-an-epoch.md)
 - [A daemon of the example store answered for the previous owner of its port](store-reused-address.md)
+- [A daemon's only process reported that it was replaced](boot-on-stale-map-reported-replaced.md)
 - [A damaged MANIFEST dropped request ids silently](damaged-manifest-dropped-request-ids.md)
 - [A damaged members.bin stopped a member](damaged-members-file.md)
 - [A delayed status report replaced a newer one](delayed-report-replaced-a-newer-one.md)
@@ -141,34 +151,49 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A drain of daemons in maintenance ignored the step limit](drain-in-maintenance-ignored-steps.md)
 - [A failed certificate reload was only logged](silent-certificate-reload-failure.md)
 - [A failed history read disconnected the agent every 5 s](history-read-disconnects-agent.md)
+- [A failed lookup of the request id made a refusal final](failed-lookup-made-a-refusal-final.md)
+- [A failed restore had replaced the store](failed-restore-replaced-the-store.md)
+- [A failed write of the cached revocations was never repeated](failed-revocation-write-was-dropped.md)
 - [A fence of a host's former address denied its subscribers](former-agent-address.md)
 - [A fence of an agent's earlier secondary address was ignored](secondary-agent-address.md)
 - [A fenced client behind a stale relay was never told](denial-behind-stale-relay.md)
 - [A finalization and a budget passed their checks for lack of evidence](checks-without-evidence.md)
 - [A finalization was refused for a relay that had just been upgraded](finalization-refused-for-stopped-relay.md)
 - [A forked child kept the cache's lock](forked-child-keeps-cache-lock.md)
+- [A fresh map lacked a requested section](fresh-map-lacked-section.md)
 - [A full log pipe blocked every role](blocked-log-pipe.md)
 - [A higher min_size stopped a degraded PG](raised-min-size-stopped-io.md)
 - [A history page carried the epoch that fenced its receiver](history-page-with-fencing-epoch.md)
+- [A host that lost its data network stayed up](isolated-host-stayed-up.md)
 - [A joining member keeps asking a source that refuses its snapshot](snapshot-source-with-a-gap.md)
 - [A learner that never started blocked the recovery of all voters](learner-blocked-recovery.md)
+- [A list of the latest epochs ended at 1,000](latest-epochs-limited-to-one-page.md)
 - [A long poll outlived its token and its quorum](long-poll-outlived-token.md)
 - [A loss of data was judged by an outdated configuration](loss-judged-by-old-configuration.md)
 - [A malformed deny list left a running subscriber without a source](malformed-deny-list-at-reconnection.md)
+- [A member of another release refused the retry of a finalization](finalization-retry-refused-by-other-release.md)
 - [A member that missed replacements never asked the new members](lagging-member-and-new-peers.md)
 - [A member voted with another member's certificate](other-members-certificate.md)
+- [A member with a new disk ignored its updated config.toml](empty-member-ignored-its-updated-config.md)
 - [A member without a store crash-looped on a full disk](no-space-for-a-new-store.md)
+- [A member without quorum denied a valid token](stale-node-denied-a-credential.md)
 - [A new leader counted dead daemons as copies](new-leader-counted-dead-daemons.md)
+- [A new leader gave each principal its full budget for poison](new-leader-forgot-fault-tokens.md)
+- [A new leader started its own four failure epochs](new-leader-restarted-failure-batches.md)
 - [A past map could end the application](past-map-ran-without-a-trial.md)
+- [A past map failed with a false hash mismatch](past-map-after-narrowed-grant.md)
 - [A paused agent got its healthy daemon marked down](hung-agent-marks-daemon-down.md)
 - [A pool that had left its daemons blocked no erasure](moved-pool-counted-as-unplaced.md)
+- [A power loss after a restore ended the restored quorum](restored-store-was-not-synced.md)
 - [A power loss erased the evidence of a member's votes](unsynced-progress-mark.md)
 - [A process that was paused during its boot took the id back](paused-boot-takes-id-back.md)
-- [A rack's relay blocked features, and an enroller spoke for running daemons](invented-sessions-and-enrolled-agents.md)
+- [A rack's relay blocked features, and an enroller's agent spoke for daemons](invented-sessions-and-enrolled-agents.md)
+- [A rack's relay exceeded its request limit](rack-relay-request-limit.md)
 - [A read error truncated the example store's journal](store-journal-read-error.md)
 - [A reader could block every barrier of a member](reader-blocked-barriers.md)
 - [A record that failed native code was committed](committed-record-failed-native-code.md)
 - [A relay offers an older epoch after a power loss](older-epoch-after-power-loss.md)
+- [A removed daemon kept serving by peering](denied-daemon-kept-serving.md)
 - [A repeated `undo` reported an applied request as rejected](undo-reported-applied-as-rejected.md)
 - [A repeated import applied earlier batches again](import-applied-batches-again.md)
 - [A repeated restore revived revoked credentials](repeated-restore-revived-credentials.md)
@@ -176,30 +201,44 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A report that began while its sender was down never counted](void-failure-reports.md)
 - [A restarted majority waited for its lagging member's history](history-download-delayed-quorum.md)
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
+- [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
+- [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
+- [A restore dropped the owner of a revoked client's fences](restore-dropped-fence-owner.md)
 - [A restore from a cache dropped the protection of clients](restore-dropped-client-ownership.md)
 - [A restore from before a split aborted the example store's daemons](store-restore-before-split.md)
 - [A restore ignored the end of a survivor's log](restore-ignored-the-log-tail.md)
 - [A restore ignored the other branch of a record that both had changed](restore-ignored-the-other-branch.md)
+- [A restore misjudged the history of a cache](restore-misjudged-the-history-of-a-cache.md)
 - [A restore readmitted a removed member](restore-readmitted-a-removed-member.md)
 - [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
 - [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
 - [A restore with a cache revived a lifted fence](restore-revived-a-lifted-fence.md)
 - [A restore with a slow clock reused numbers](restore-with-a-slow-clock-reused-numbers.md)
 - [A restored cluster needed all its members](restore-needed-all-members.md)
-- [A retry whose request id was trimmed is applied again](retry-after-trimming.md)
+- [A restored map exceeded its budget](restore-exceeded-the-budget.md)
+- [A retry whose request id was trimmed was applied again](retry-after-trimming.md)
+- [A reused pool id changed a past epoch](reused-pool-id-changed-a-past-epoch.md)
+- [A revocation was acknowledged before its recording](revocation-acknowledged-before-recording.md)
+- [A revocation was rejected on a full map](revocation-rejected-on-a-full-map.md)
 - [A revoked admin token still changed the cluster](revoked-admin-changed-cluster.md)
 - [A revoked mapping received records after a compaction](mapping-after-compaction.md)
+- [A rollback to 0.4 lifts the restriction of an enroller's agent](rollback-ignores-session-proofs.md)
 - [A scan ended without an error at a damaged block](scan-ended-at-damaged-block.md)
 - [A signal during a start disabled the cached map](signal-during-cached-start.md)
+- [A snapshot never finished on a link with a high latency](snapshot-on-a-high-latency-link.md)
 - [A stale relay's admission cleared a denial](denial-cleared-by-stale-relay.md)
-- [A stalled cache disk stops a direct subscriber's epochs](stalled-cache-disk.md)
+- [A stall of its own disk made a member discard its older epochs](disk-stall-abandoned-deferred-epochs.md)
+- [A stalled cache disk stopped a direct subscriber's epochs](stalled-cache-disk.md)
 - [A stalled disk exhausted a member's memory](stalled-disk-exhausted-memory.md)
 - [A subscriber without the topology section ignored revocations](revocations-without-topology.md)
+- [A token lifted the fences of another pool's revoked client](pool-scope-ended-at-revocation.md)
 - [After a write error, an idle cache stayed empty](cache-after-write-error.md)
 - [An acting set stayed longer than a lowered size](acting-set-longer-than-size.md)
 - [An agent that was cut off for 7 days admitted nobody](expired-agent-credential.md)
+- [An application's fork() blocked the library's event loop](concurrent-fork-blocked-trial.md)
 - [An applied command was answered `refused`](applied-command-answered-refused.md)
+- [An archived store reverted a rotation](archived-store-reverted-a-rotation.md)
 - [An edited process count made a member look silent](edited-relay-process-count.md)
 - [An empty high-water mark counted as epoch 0](empty-high-water-mark.md)
 - [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
@@ -211,14 +250,20 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An old copy blocked a PG of the example store](store-old-copy-blocks-peering.md)
 - [An update hid a change of the subscriber's sections](changed-sections-without-gap.md)
 - [An upgraded member with a full file system stopped voting](epoch-file-needed-free-space.md)
+- [Any blocked PG failed every barrier](blocked-pg-failed-every-barrier.md)
 - [Any orchestrator could lift the fences of a revoked client](revoked-client-fences-lifted.md)
+- [Before the finalization, a restarted majority waited for the whole history](pending-upgrade-delayed-quorum.md)
 - [Bulk writes let the slowest rack's daemons turn stale](slow-rack-turns-stale.md)
+- [Copies of high-water marks accumulated in shared memory](mark-copies-accumulated.md)
+- [Daemons that hung but sent beacons stayed up](hung-daemons-stayed-up.md)
 - [Daemons that were added after the backup blocked the example store](store-new-daemons-after-restore.md)
 - [Dry runs wrote version 0](dry-run-wrote-version-zero.md)
 - [Evidence survived a change of placement](evidence-ignored-placement.md)
 - [Failed daemons that stayed up counted as copies](failed-daemons-counted-as-copies.md)
 - [Health was `ok` while a member's relay process hung](silent-member-roles.md)
+- [Idle and replaced disks blocked the example store after a restore](store-idle-and-replaced-disks-after-restore.md)
 - [Large objects blocked the example store's backfill](store-large-objects.md)
+- [Lowered weights evaded the 75% minimum](restored-weights-evaded-the-in-ratio.md)
 - [No PG peered after a restore](restore-blocked-peering.md)
 - [One principal's reads of a result disconnected the gateway](result-reads-disconnected-gateway.md)
 - [One reader of history deposed a leader with a slow disk](history-reads-on-slow-disk.md)
@@ -226,38 +271,55 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [One slow plan blocked every plan of a member](slow-plan-blocked-planner.md)
 - [One start in 2^20 hid a loss of data](incarnation-block-boundary.md)
 - [Past maps failed at once while one member was cut off](past-map-from-lagging-member.md)
+- [Paused subscribers each keep a copy of the map](paused-subscribers-keep-maps.md)
+- [Reads of past epochs disconnected a rack's relay](history-reads-disconnected-a-rack-relay.md)
 - [Release 0.2 accepts a daemon that serves by peering, and needs `force` during its upgrade](old-programs-before-a-rollback.md)
 - [Removals left a majority without request ids](removal-left-majority-without-request-ids.md)
 - [RocksDB could report a missing write-ahead log in a healthy store](false-missing-wal.md)
 - [The Python client drew final conclusions from partial answers](python-client-gave-up-on-other-members.md)
+- [The Python client raised a bare `OSError` for an applied write](python-client-at-resource-limits.md)
 - [The Python client read another process's response](python-client-read-another-process-response.md)
 - [The Python subscriber swallowed a signal and lost a record](python-subscriber-swallowed-signal.md)
 - [The balancer stopped 1.14 PGs from a share](balancer-stopped-early.md)
 - [The capacity check took an erasure shard for a whole copy](capacity-check-overestimated-erasure-pools.md)
 - [The check of the writes rejected a valid batch](write-check-rejected-valid-batch.md)
+- [The checkpoint of an import blocked it](import-checkpoint-blocked-imports.md)
 - [The example store accepted another daemon's disk](store-exchanged-disks.md)
 - [The example store read an old value after the replace of a running primary](store-lease-of-replaced-primary.md)
 - [The fault test tolerated what the manual forbids](fault-checks-were-loosened.md)
+- [The first step of a fill returned every overridden PG](fill-returned-overridden-pgs-at-once.md)
 - [The healthy side of a partition was marked down](healthy-side-marked-down.md)
 - [The largest daemons could be drained together in small steps](largest-daemons-shrank-together.md)
+- [The last step of a drain moved every overridden PG](drain-moved-overridden-pgs-at-once.md)
 - [The leader resent its window to a stalled follower in a busy loop](resend-loop-to-stalled-follower.md)
 - [The library applied an acting set that was decided 256 changes ago](acting-request-after-256-changes.md)
 - [The library ended its application when OpenSSL lacked memory](openssl-allocation-failure.md)
+- [The library needed memory to recover from a lack of it](recovery-needed-memory.md)
 - [The library wrote log lines to the application's standard output](library-logs-to-standard-output.md)
+- [The newest map ended a direct subscriber at every start](newest-map-crash-looped-application.md)
 - [The poison of several tokens occupied all of a gateway's workers](poison-of-several-tokens-occupied-all-workers.md)
 - [The recording of revocations failed silently](recording-of-revocations-failed-silently.md)
 - [The reinstalled first member of a grown cluster started a second history](reinstalled-first-member.md)
 - [The rename of a pool changed past epochs](pool-rename-changed-past-epochs.md)
+- [The repetition of an incomplete import restored credentials](incomplete-import-restored-credentials.md)
 - [The retry of a poison command could be refused forever](repeated-poison-was-refused-forever.md)
 - [The retry of an applied cluster operation was refused](cluster-operation-retry-refused.md)
 - [The rollback of a member's whole directory started a second history](whole-directory-rollback.md)
 - [The sources of moved members started again](old-copies-of-moved-members.md)
 - [The status page showed outdated values as current](status-page-outdated-values.md)
 - [The token limit counted previous secrets, and blocked `token recover`](token-limit-counted-secrets.md)
+- [The wrong commands waited for tokens.bin](wrong-commands-waited-for-the-token-file.md)
 - [Three commands evaded the guards on the map](commands-evaded-map-guards.md)
+- [Two faults at once marked healthy racks down](two-faults-marked-healthy-racks-down.md)
 - [Where the documents promised less than the brief, or contradicted each other](promise-discrepancies.md)
 - [Without reports, commands went below min_size](min-size-without-reports.md)
 - [`DaemonPgs` missed an interval within a gap](daemon-pgs-after-gap.md)
 - [`clustermapctl` altered or dropped what was typed](clustermapctl-altered-input.md)
+- [`clustermapctl` printed a fenced client like an unfenced one](fenced-client-printed-as-unfenced.md)
+- [`history` hid a deletion after another pool took the name](history-hid-a-deletion-after-a-rename.md)
+- [`history` omitted authors, deletions and its staleness](history-omitted-authors.md)
+- [`tokens.bin` lost revocations](token-file-lost-revocations.md)
 - [`undo` deleted a pool that nobody had reported empty](undo-deleted-unreported-pool.md)
+- [`undo` dropped the owner of a fence](undo-dropped-fence-owner.md)
+- [`undo` lifted the restriction of an enroller's agent](undo-lifted-an-agents-restriction.md)
 - [`undo` succeeded without restoring exactly its command](undo-was-inexact.md)
