@@ -308,6 +308,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The sources of moved members started again](old-copies-of-moved-members.md)
 - [The status page showed outdated values as current](status-page-outdated-values.md)
 - [The token limit counted previous secrets, and blocked `token recover`](token-limit-counted-secrets.md)
+- [The upgrade test required an attachment that the library refuses](upgrade-test-required-a-refused-agent.md)
 - [The wrong commands waited for tokens.bin](wrong-commands-waited-for-the-token-file.md)
 - [Three commands evaded the guards on the map](commands-evaded-map-guards.md)
 - [Two faults at once marked healthy racks down](two-faults-marked-healthy-racks-down.md)

@@ -22,6 +22,7 @@ Json describe_status(const ClientStatus& status) {
           {"is_stale", status.is_stale},
           {"is_denied", status.is_denied},
           {"error_code", status.error_code},
+          {"error_message", status.error_message},
           {"cache_error", status.cache_error}};
 }
 

@@ -61,8 +61,12 @@ pytestmark = pytest.mark.skipif(
 )
 
 
+def read_old_version():
+    return subprocess.check_output([OLD_PROGRAM, "--version"], text=True).removeprefix("clustermapd ")
+
+
 def is_release_0_2():
-    return subprocess.check_output([OLD_PROGRAM, "--version"], text=True).startswith("clustermapd 0.2.")
+    return read_old_version().startswith("0.2.")
 
 
 def start_relay(relay, program):
@@ -100,6 +104,7 @@ class Deployment(contextlib.ExitStack):
         self.next_daemon_id = 10
         self.daemon_ids = set()
         self.drivers = []
+        self.is_from_before_0_4 = read_old_version().startswith(("0.2.", "0.3."))
         # In release 0.2, the first uses a member's peer port, so it is upgraded before the members.
         self.top_relay = cluster.add_relay("top")
         self.leaf_relay = cluster.add_relay("leaf", "--upstream", self.top_relay.address)
@@ -123,6 +128,7 @@ class Deployment(contextlib.ExitStack):
                     driver = start_program(program)
                     driver.instance_id = driver.call_method("open_client", **options, **identity)
                     driver.is_daemon, driver.has_agent = "daemon_id" in identity, bool(agent_program)
+                    driver.is_new = program != OLD_DRIVER
                     if driver.is_daemon:
                         driver.call_method("boot_daemon", addresses=["192.0.2.1:6800"])
                     self.drivers.append(driver)
@@ -155,7 +161,19 @@ class Deployment(contextlib.ExitStack):
 
     def has_all_sessions(self, member):
         sessions = {(session["instance_id"], "agent" in session) for session in list_sessions(member)}
-        return all((driver.instance_id, driver.has_agent) in sessions for driver in self.drivers)
+        return all(
+            (driver.instance_id, driver.has_agent and not self.has_refused_relay_signature(driver)) in sessions
+            for driver in self.drivers
+        )
+
+    def has_refused_relay_signature(self, driver):
+        """Below a relay or a member from before 0.4, a relay may sign the agent's credential, which a new library
+        refuses. It then connects directly."""
+        if not self.is_from_before_0_4 or not driver.is_new:
+            return False
+        if all(node.program != OLD_PROGRAM for node in [*self.cluster.members, *self.cluster.relays]):
+            return False
+        return "not by a member" in driver.call_method("get_status")["error_message"]
 
     def read_python_state(self, first_epoch):
         epoch, epoch_hash, is_stale = self.python_subscriber.exchange_line("").split()
