@@ -13,3 +13,4 @@ changelog of 0.4 says. The test passed only once a connection to a member, usual
 The test accepts a direct session only from a new library that reports this refusal, and only while a relay or a member of 0.2 or
 0.3 runs. The upgrade from 0.4 and every check after a complete upgrade are unchanged.
 Afterwards 18 of 18 runs passed, two of them with that refusal in the library's status.
+A model that did not write the change found that it hides no broken promise.

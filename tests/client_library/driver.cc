@@ -18,12 +18,9 @@ using Json = nlohmann::json;
 Json describe_map(const ClusterMap& map) { return {{"epoch", map.get_epoch()}, {"hash", map.get_hash()}}; }
 
 Json describe_status(const ClientStatus& status) {
-  return {{"is_connected", status.is_connected},
-          {"is_stale", status.is_stale},
-          {"is_denied", status.is_denied},
-          {"error_code", status.error_code},
-          {"error_message", status.error_message},
-          {"cache_error", status.cache_error}};
+  return {{"is_connected", status.is_connected},   {"is_stale", status.is_stale},
+          {"is_denied", status.is_denied},         {"error_code", status.error_code},
+          {"error_message", status.error_message}, {"cache_error", status.cache_error}};
 }
 
 Json describe_daemon(const DaemonStatus& status) { return {{"phase", status.phase}, {"message", status.message}}; }
