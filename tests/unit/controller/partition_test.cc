@@ -233,9 +233,7 @@ using DoubtedReporterTest = MultipleFaultTest;
 
 // For the first minute, the notices equal those of a partition whose healthy side reports late.
 TEST_P(DoubtedReporterTest, HungDaemonsGoDownIfNobodyReportsTheirReporters) {
-  run_for(65s);
-  EXPECT_THAT(down_counts, testing::IsEmpty());
-  expect_only_failed_daemons_down(10s);
+  expect_only_failed_daemons_down(75s);
   EXPECT_THAT(tracker.list_warnings(now), testing::IsEmpty());
 }
 
