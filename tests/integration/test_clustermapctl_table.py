@@ -148,6 +148,7 @@ def test_completion_scripts(shell, script, tmp_path):
         (values.parse_weight, {"6.82": 6.82, "6,82": 6.82, "512 GiB": 0.5, "1TB": 1e12 / 2**40}, ["1,234", "nan"]),
         (values.parse_size, {"0": 0, "1.5K": 1536, "2 MB": 2_000_000, str(2**63 - 1): 2**63 - 1}, ["1.5", "1x"]),
         (values.parse_duration, {"90": 90, "1h30m": 5400, "500ms": 0.5}, ["0", "1h30", "-1", "inf"]),
+        (values.parse_ttl, {"6m": 360, "1H30M": 5400, "2M 30S": 150, "7D": 604800}, ["6M", "6 M", "1M2d", "1.5"]),
         (values.parse_ids, {"0": [0], "3-5,9": [3, 4, 5, 9]}, ["5-3", "0-99999999999", ","]),
         (values.parse_integer, {"007": 7, "12.0": 12}, ["1.000", "1.5", "-1"]),
     ],

@@ -41,6 +41,8 @@ def parse_ids(text: str) -> list[int]:
 def parse_duration(text: str) -> float:
     """Parses "90", "500ms" or "1h30m" into seconds."""
     normalized = text.strip().lower()
+    if re.search(r"\d *M(?![A-Za-z])", text) and not re.search("[hs]", normalized):
+        raise ValueError(f"M in {text!r} could mean minutes or months; use m for minutes, or d for days")
     if re.fullmatch(_NUMBER, normalized):
         normalized += "s"
     term = _NUMBER + r" *(ms|[smhdw]) *"
