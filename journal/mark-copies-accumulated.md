@@ -14,11 +14,10 @@ of its mark.
 ## Fix
 
 An agent has no copy, and a library creates its own at the first update. It then deletes the oldest of its user's
-unlocked copies beyond 1,024. It first creates the flag `clustermap-evicted-marks-UID`, after which a crashed process's
-mark without a copy is unknown, so [a disk that lost writes](cache-loses-unsynced-writes.md) still cannot lower an epoch.
+unlocked copies beyond 1,024.
 Deleting the copies of absent directories was rejected: such a disk may only be detached, or in another mount namespace.
 
-Cost: a process whose copy was evicted has no map until a quorum confirms one.
+Cost: that of [any successor without the copy](successor-lacked-mark-copy.md).
 
 ## Test
 

@@ -76,16 +76,25 @@ void CacheWriter::store_first_index_mark(bool is_set) {
   wait_for_writes();
 }
 
+bool CacheWriter::try_update_mark(const auto& try_update) {
+  {
+    const WriteScope scope(mark_start_time_);
+    if (!try_update()) return false;
+    queue_write([] {});  // Each batch flushes the mark.
+  }
+  wait_for_writes();
+  if (cache_.try_invalidate_outdated_mark()) queue_write([] {});
+  return true;
+}
+
 bool CacheWriter::try_raise_mark(EpochNumber epoch, bool is_stale) {
   // After a crash, a cached map below the mark is withheld.
   wait_for_writes();
-  const WriteScope scope(mark_start_time_);
-  return cache_.try_raise_mark(epoch, is_stale);
+  return try_update_mark([&] { return cache_.try_raise_mark(epoch, is_stale); });
 }
 
 bool CacheWriter::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed) {
-  const WriteScope scope(mark_start_time_);
-  return cache_.try_defer_mark_to_agent(epoch, is_stale, was_confirmed);
+  return try_update_mark([&] { return cache_.try_defer_mark_to_agent(epoch, is_stale, was_confirmed); });
 }
 
 std::string CacheWriter::get_error() const {

@@ -24,7 +24,7 @@ class CacheWriter {
   void store_permitted_sections(SectionMask sections);
   void store_revocations(const pb::Revocations& revocations);
   void store_first_index_mark(bool is_set);
-  // These two have no timeout for the first update of the mark, or if its copy is not authoritative.
+  // These two have no timeout for the first update of the mark.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
 
@@ -43,6 +43,7 @@ class CacheWriter {
     std::optional<bool> has_first_index_mark;
   };
 
+  bool try_update_mark(const auto& try_update);
   void queue_write(const std::function<void()>& update_batch);
   void wait_for_writes();
   void run_writer(const std::stop_token& stop_token);

@@ -75,6 +75,7 @@ class MapCache {
   // An agent's cache lags what it has published, so after such a deferral only an agent that `was_confirmed` since its
   // own start is trusted.
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
+  bool try_invalidate_outdated_mark() { return mark_.try_invalidate_outdated_file(); }
   bool is_mark_known() const { return minimum_epoch_.has_value(); }
   EpochNumber get_mark_lower_bound() const { return mark_.get_epoch_before_agent().value_or(0); }
 

@@ -67,13 +67,7 @@ void MarkCopy::remove_file() const {
   if (get_descriptor() >= 0) unlink(path_.c_str());
 }
 
-bool MarkCopy::may_be_evicted() const { return open_own_file(make_eviction_flag_path(), 0).get() >= 0; }
-
-Path MarkCopy::make_eviction_flag_path() const {
-  return options_.directory / ("clustermap-evicted-marks-" + std::to_string(geteuid()));
-}
-
-// If a concurrent eviction has the lock, the next process finds no copy and the flag.
+// If a concurrent eviction has the lock, the next process finds no copy.
 void MarkCopy::open_file(int flags) {
   file_.emplace(open_own_file(path_, flags));
   flock(get_descriptor(), LOCK_SH | LOCK_NB);
@@ -89,7 +83,6 @@ void MarkCopy::evict_unused_copies() const try {
   for (const auto& [time, path] : paths_by_time) {
     const UniqueDescriptor file = open_own_file(path, 0);
     if (flock(file.get(), LOCK_EX | LOCK_NB) != 0 || ++unused_count <= options_.max_unused_count) continue;
-    if (open_own_file(make_eviction_flag_path(), O_CREAT).get() < 0) return;
     unlink(path.c_str());
   }
 } catch (const std::system_error&) {

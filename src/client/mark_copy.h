@@ -10,7 +10,7 @@ namespace clustermap::client {
 
 struct MarkCopyOptions {
   std::filesystem::path directory = "/dev/shm";
-  // If true, the mark on disk may lag, and is unknown after a crash unless the copy still exists.
+  // If true, the copy is expected to outlast a crash, so the updates of the mark on disk are not synced.
   bool is_authoritative = false;
   // The number of copies that crashed processes of one user may leave. Each takes a page.
   size_t max_unused_count = 1024;
@@ -29,11 +29,8 @@ class MarkCopy {
   // `contents` must always have the same size. Creating the file evicts the oldest unused copies above the limit.
   bool try_write_contents(std::span<const std::byte> contents);
   void remove_file() const;
-  // Whether any copy of this user was evicted, so that the absence of this one proves nothing.
-  bool may_be_evicted() const;
 
  private:
-  std::filesystem::path make_eviction_flag_path() const;
   int get_descriptor() const { return file_ ? file_->get() : -1; }
   void open_file(int flags);
   void evict_unused_copies() const;

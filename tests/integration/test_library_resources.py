@@ -15,12 +15,11 @@ import pytest
 from harness import wait_until
 from harness.agents import Host
 from harness.epochs import advance_epoch
-from harness.known_issues import check_promise, mark_known_issue
 from harness.library import list_mark_copies
 from harness.power_loss import mount_loop_disk, requires_root
 
 requires_initial_ipc_namespace = pytest.mark.skipif(
-    Path("/proc/self/ns/ipc").stat().st_ino != 0xEFFFFFFF, reason="in a container, epochs wait for the cache's disk"
+    Path("/proc/self/ns/ipc").stat().st_ino != 0xEFFFFFFF, reason="a container trusts its last synced mark"
 )
 
 
@@ -119,9 +118,9 @@ def test_status_names_a_stalled_cache(host, open_driver, tmp_path):
 
 
 @requires_root
-@requires_initial_ipc_namespace
-def test_epochs_arrive_while_the_cache_is_stalled(host, open_driver, tmp_path):
-    with stall_cache(host, open_driver, tmp_path) as (driver, epoch):
+@pytest.mark.parametrize("wrapper_command", [[], ["unshare", "--ipc"]], ids=["host", "container"])
+def test_epochs_arrive_while_the_cache_is_stalled(host, open_driver, tmp_path, wrapper_command):
+    with stall_cache(host, functools.partial(open_driver, wrapper_command), tmp_path) as (driver, epoch):
         wait_until(lambda: driver.call_method("get_map")["epoch"] >= epoch, "the epoch", 5)
 
 
@@ -162,7 +161,6 @@ def test_epoch_does_not_decrease_after_a_crash_during_a_stall(host, open_driver,
 
 
 @requires_root
-@requires_initial_ipc_namespace
 def test_cache_catches_up_after_a_stall(host, open_driver, tmp_path):
     with mount_loop_disk(tmp_path / "disk", tmp_path / "disk.img") as disk:
         with open_driver(agent_socket="", cache_directory=disk.mount_point) as driver:
@@ -176,40 +174,9 @@ def test_cache_catches_up_after_a_stall(host, open_driver, tmp_path):
             assert driver.call_method("get_map")["epoch"] >= epoch
 
 
-@requires_root
-@mark_known_issue("a container may lose /dev/shm, so its epochs wait for the high-water mark on disk")
-def test_epochs_arrive_in_a_container_while_the_cache_is_stalled(host, open_driver, tmp_path):
-    with stall_cache(host, functools.partial(open_driver, ["unshare", "--ipc"]), tmp_path) as (driver, epoch):
-
-        def has_epoch():
-            return driver.call_method("get_map")["epoch"] >= epoch
-
-        wait_until(lambda: has_epoch() or "no epoch" in driver.call_method("get_status")["cache_error"], "a result")
-        check_promise(has_epoch(), f"epoch {epoch} waits for the disk")
-
-
 def test_killed_agent_leaves_no_copy_of_its_mark(host):
     host.attach_client("vm")
     mark_path = (host.agent.cache_directory / "high-water-mark").resolve(strict=True)
     host.agent.send_signal(signal.SIGKILL)
     host.agent.process.wait()
     assert not Path(f"/dev/shm/clustermap-mark-{hashlib.sha256(bytes(mark_path)).hexdigest()[:32]}").exists()
-
-
-@requires_initial_ipc_namespace
-@pytest.mark.parametrize(
-    "keeps_shared_memory",
-    [True, pytest.param(False, marks=mark_known_issue("the mark on disk only refers to its copy in /dev/shm"))],
-)
-def test_successor_of_a_killed_library_has_its_map_without_quorum(host, open_driver, tmp_path, keeps_shared_memory):
-    options = {"agent_socket": "", "cache_directory": tmp_path / "cache"}
-    driver = open_driver(**options)
-    driver.call_method("wait_until_fresh")
-    epoch = driver.call_method("get_map")["epoch"]
-    wait_until((options["cache_directory"] / host.cluster.cluster_id / "snapshot").exists, "the cache's snapshot")
-    driver.kill_and_wait()
-    host.cluster.kill_nodes()
-    (mark_copy,) = list_mark_copies(options["cache_directory"])
-    if not keeps_shared_memory:
-        mark_copy.unlink()
-    check_promise(open_driver(**options).call_method("get_map")["epoch"] >= epoch, f"cached epoch {epoch} is unused")

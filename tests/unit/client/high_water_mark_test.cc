@@ -27,8 +27,14 @@ class HighWaterMarkDeathTest : public testing::TestWithParam<bool> {
   }
 
   void crash_at_epoch(const std::string& name, EpochNumber epoch) const {
-    crash_after_update(name, [epoch](HighWaterMark& mark) { mark.set_epoch(epoch); });
+    crash_after_update(name, [epoch](HighWaterMark& mark) {
+      mark.set_epoch(epoch);
+      mark.flush_update();
+    });
   }
+
+  // A new mount has the same effect.
+  void delete_flag(const std::string& name) const { std::filesystem::remove(disk.get_path() / (name + ".flag")); }
 
   std::set<std::filesystem::path> list_copies() const { return list_files(options.directory, "clustermap-mark-"); }
 
@@ -53,12 +59,29 @@ TEST_P(HighWaterMarkDeathTest, OnlyUnusedCopiesAreEvicted) {
   EXPECT_EQ(open_mark("9").get_epoch(), EpochNumber{7});
 }
 
-TEST_P(HighWaterMarkDeathTest, MarkThatLostWritesIsUnknownAfterAnEviction) {
+TEST_P(HighWaterMarkDeathTest, MarkIsKnownAfterAnEviction) {
   options.max_unused_count = 1;
-  crash_at_epoch("mark", 1);
-  const std::string synced_contents = os::read_file(disk.get_path() / "mark");
   crash_at_epoch("mark", 7);
-  os::write_file(disk.get_path() / "mark", synced_contents);
+  crash_at_epoch("other", 7);
+  EXPECT_EQ(open_mark("mark").get_epoch(), EpochNumber{7});
+}
+
+TEST_P(HighWaterMarkDeathTest, OnlyASyncedMarkIsKnownAfterAnEvictionAndANewMount) {
+  options.max_unused_count = 1;
+  crash_at_epoch("mark", 7);
+  delete_flag("mark");
+  crash_at_epoch("other", 7);
+  EXPECT_EQ(open_mark("mark").get_epoch_before_agent(), GetParam() ? std::nullopt : std::optional<EpochNumber>(7));
+}
+
+TEST_P(HighWaterMarkDeathTest, LateWriteDoesNotUndoAnInvalidation) {
+  options.max_unused_count = 1;
+  crash_after_update("mark", [this](HighWaterMark& mark) {
+    const std::string contents = os::read_file(disk.get_path() / "mark");
+    mark.set_epoch(7);
+    mark.try_invalidate_outdated_file();
+    os::write_file(disk.get_path() / "mark", contents);
+  });
   crash_at_epoch("other", 7);
   EXPECT_EQ(open_mark("mark").get_epoch_before_agent(), std::nullopt);
 }
@@ -67,10 +90,8 @@ TEST_P(HighWaterMarkDeathTest, OutdatedCopyInOtherSharedMemoryIsNotTrusted) {
   crash_at_epoch("mark", 1);
   const test::TemporaryDirectory other_shared_memory;
   options.directory = other_shared_memory.get_path();
-  crash_after_update("mark", [](HighWaterMark& mark) {
-    mark.set_epoch(1);
-    mark.set_epoch(7);
-  });
+  crash_at_epoch("mark", 7);
+  delete_flag("mark");
   options.directory = shared_memory.get_path();
   EXPECT_EQ(open_mark("mark").get_epoch(), GetParam() ? std::nullopt : std::optional<EpochNumber>(7));
 }
