@@ -132,11 +132,12 @@ void Subscription::run_or_restart(const std::function<void()>& work) try {
 void Subscription::restart_connections(const char* cause) try {
   attachment_.reset();
   fallback_timer_.cancel();
-  // The exception may have prevented the restart of `notice_timer_` or `peering_timer_`.
+  // The exception may have prevented the start of `notice_timer_`, `peering_timer_` or `history_timer_`.
   if (notice_state_ == NoticeState::kRepeating) notice_state_ = NoticeState::kAwaitingMap;
   poller_.start_recovery_timer(net::Clock::now() + kAgentRestartTime, [this] {
     start_connections();
     if (peering_requests_) send_peering_requests();
+    past_maps_.retry_requests();
   });
   set_state(SourceState::kAwaitingFallback);
   source_.set_confirmation_time(feed::kNeverConfirmed);

@@ -13,7 +13,7 @@ foreach(schema IN LISTS schemas)
     OUTPUT ${outputs}
     COMMAND protobuf::protoc --proto_path ${PROJECT_SOURCE_DIR}/src --cpp_out ${GENERATED_DIRECTORY} ${schema}
     ${patch_command}
-    DEPENDS ${schema})
+    DEPENDS ${schema} reorder_oneof_allocation.sed)
   list(APPEND generated_sources ${outputs})
 endforeach()
 add_clustermap_library(protocol USES records LINKS protobuf::libprotobuf-lite PkgConfig::zstd fmt::fmt

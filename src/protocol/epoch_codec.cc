@@ -22,7 +22,8 @@ bool is_omitted(SectionMask sections, size_t section_index) {
 
 void add_omitted_digests(const SectionDigests& digests, SectionMask sections, DigestList& output) {
   for (size_t index = 0; index < digests.size(); ++index) {
-    if (is_omitted(sections, index)) output.Add(std::string(to_view(digests[index])));
+    // After std::bad_alloc, the overload of Add() for an rvalue leaves an uninitialized pointer in `output`.
+    if (is_omitted(sections, index)) *output.Add() = to_view(digests[index]);
   }
 }
 
