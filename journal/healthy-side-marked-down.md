@@ -19,8 +19,8 @@ has reported for 4 s, because the first of its reports make a false tie. A daemo
 is silent only after a missed beacon, so such reports last 16 s even if they are not repeated.
 
 **Cost.** Not on the commit or delivery path. The death of half the racks, or of one rack of two, is committed after 3 s at
-the earliest, or 15 s with a new leader. If as many daemons hang, keep sending beacons and report nobody, the evidence equals
-that of an isolated reporter: they [stay up for 70 s](hung-daemons-stayed-up.md) or more. Two racks that lose only the link between them remain
+the earliest. If as many daemons hang, keep sending beacons and report nobody, only their
+[status reports](hung-daemons-stayed-up.md) tell that from an isolated reporter. Two racks that lose only the link between them remain
 symmetric, and the smaller goes down.
 
 **Tests.** Ten shapes of `partition_test.cc`, `Liveness.RackThatReportsMostRacksMarksOnlySilentDaemonsDown`, and

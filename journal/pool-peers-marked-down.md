@@ -14,17 +14,29 @@ A rack was suspect only if it reported half of all racks of the map, and more da
 ## Fix
 
 A rack is also suspect if it is the only reporter of most of two other racks. Their daemons then go down only if they
-are silent. Cost: if both peer racks really die, that is committed after 3 s, or 15 s with a new leader.
+are silent. Cost: if both peer racks really die, that is committed after 3 s.
 
 A rack with a single peer rack was still believed, which a model then reproduced: the healthy peers went down after 2 s.
 If one rack alone reports daemons on several hosts, each now goes down only once it is silent, or has reported that rack
 for 4 s. That takes their death from 2 s to 3 s too. When both sides have reported, the evidence is a tie, which went by
 size. Status reports now break it first: a rack that shares PGs with a third one and does not report it has its uplink.
 
-Two cases remain, in which no rule can do better. If each rack is the other's only peer and only an uplink fails, the
-reports are the same whichever uplink it was. If all peers are on one host, the reports are those for which a mark-down
-after 2 s is promised.
+If all peers were on one host, that host went down, because the failure reports equal those of its own isolation. Status
+reports differ: the host has other peers, and neither reports the other. `PeerGraph` now keeps every daemon's peers, also from
+before the fault, and finds the hosts that have lost all links to other racks. Such a host is doubted about one that has not.
+Once they report each other it goes down, after 10 s and even with a single reporter, and stays down while it reports that peer.
+This replaced two tie-breakers. A new leader lacks the links that failed before its election, so it can boot such a rack again,
+and then mark its peer down. With 4,000 daemons and 132,000 PGs, the leader's controller spends 6 ms each second on the peers,
+and 8 ms every 250 ms while any daemon is reported.
+
+## What remains
+
+No rule can decide if A and B are each other's only peers. Whichever uplink fails, exactly the links between A and B fail, and
+the links to the service do not. Every daemon therefore observes the same, and sends the same notices. The controller marks the
+same side down in both runs, and is wrong in one. Marking neither would block all their PGs. The same holds for a single peer
+host without status reports, because nothing then shows that it has other peers.
 
 ## Test
 
-The `RackWithPeersIn...` and `...WithOnePeerRack...` shapes of `partition_test.cc`.
+The `RackWithPeersIn...` and `...WithOnePeerRack...` shapes of `partition_test.cc`, and `PeerEvidenceTest`.
+`SymmetricPartitionTest` and `UnknownPeersTest` are expected to fail.

@@ -14,14 +14,20 @@ Comparing daemons only in a tie of the racks left most of these layouts wrong.
 **Cost.** In about 35,000 simulated faults, this corrected 38 outcomes and made 3 wrong. The two of these that were examined had
 two isolated hosts with few peers.
 
-**What remains.** The ranking is a heuristic. All 201 simulated faults that still end wrongly hit two hosts or racks at once.
+**Two isolated hosts.** The ranking is a heuristic. All 201 simulated faults that still ended wrongly hit two hosts or racks at once.
 
 Two isolated hosts can get healthy daemons marked down, or stay up. With one peer rack, their failure reports are those of a
-failed uplink of that rack, if the other hosts have no peers there. Status reports now break that tie before size does: a rack
-has its uplink if it shares a PG with a host outside of it, and neither reports the other. Of 15,822 simulated faults with
-status reports, that corrected 12 and left the isolated hosts up in 1 that had been right; 25 are still wrong. It changes
-nothing without status reports, or if the healthy side reports 12 s late, because two hosts' reports count after 2 s.
+failed uplink of that rack, if the other hosts have no peers there. Breaking that tie by status reports did not help
+if the healthy side reported late. The controller now [infers from them](pool-peers-marked-down.md) which hosts have lost all
+links to other racks. Of 6,044 simulated faults with status reports, those that mark a healthy daemon down fell from 16 to 9, all
+of two racks that are each other's only peers.
+
+**What remains.** It was 17 without status reports, and 18 (before, 22) if each daemon's reports were spread over 6 s, because two
+hosts' reports count after 2 s. A link that nobody probes seems to work: with a tenth of those, it was 22 of 5,824 (before, 18).
+
+**Failed attempts.** Counting a host as connected through its own rack failed where no daemon probes those links. Exempting hosts
+that more racks report left two isolated hosts up.
 
 Doubting reporters also [kept hung daemons up](hung-daemons-stayed-up.md).
 
-**Tests.** `MultipleFaultTest` in `partition_test.cc`, and `AmbiguousFaultTest`, which is expected to fail.
+**Tests.** `MultipleFaultTest` and `PeerEvidenceTest` in `partition_test.cc`, and `AmbiguousFaultTest`, which is expected to fail.

@@ -11,9 +11,11 @@ namespace clustermap::controller {
 namespace {
 
 using map::to_view;
+using enum PeerGraph::Connectivity;
 
 constexpr size_t kImmediateRackCount = 3;
 constexpr size_t kReporterHostCount = 2;
+constexpr ServiceTime kConnectivityInterval{250};
 
 const fb::Daemon* find_daemon(const RecordReader& records, DaemonId id) {
   return map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
@@ -35,32 +37,21 @@ class FailureReports::ReportGraph {
   struct Rack : Domain {
     std::string_view name;
     size_t up_count = 0;
+    size_t up_host_count = 0;
     size_t reported_count = 0;  // Its daemons that other racks report.
     size_t target_count = 0;    // The daemons of other racks that it reports.
     size_t split_count = 0;     // Its daemons that both report and are reported by its other hosts.
-    absl::flat_hash_set<std::string_view> reporting_hosts;  // Outside of it.
+    bool is_connected = false;  // One of its reported daemons has the connectivity kConnected.
+    absl::flat_hash_set<std::string_view> reporting_hosts;      // Outside of it.
+    absl::flat_hash_set<std::string_view> own_reporting_hosts;  // Its hosts that report other racks.
     absl::flat_hash_set<const Rack*> reporting_racks;
     absl::flat_hash_set<const Rack*> reported_racks;
     absl::flat_hash_set<std::string_view> solely_reported_hosts;  // Of the daemons whose `sole_reporting_rack` it is.
-    absl::flat_hash_set<std::string_view> peer_rack_names;        // Those that its reported daemons share PGs with.
-    absl::flat_hash_set<std::string_view> peer_host_names;        // Likewise, outside of it.
 
     // 0 unless most of its daemons are reported.
     size_t get_suspicion() const { return 2 * reported_count > up_count ? reporting_racks.size() : 0; }
     // Its hosts do not reach each other, as after the failure of its switch.
     bool is_split() const { return split_count >= 2 && 2 * split_count > up_count; }
-    // It has peers in a rack that it does not report, so its uplink works.
-    bool reaches_peer_rack() const {
-      return std::ranges::any_of(peer_rack_names, [this](std::string_view peer_name) {
-        return peer_name != name && std::ranges::count(reported_racks, peer_name, &Rack::name) == 0;
-      });
-    }
-    // Weaker evidence of the same: it has peers on a host outside of it, and neither reports the other.
-    bool reaches_peer_host() const {
-      return std::ranges::any_of(peer_host_names, [this](std::string_view host) {
-        return !reported_hosts.contains(host) && !reporting_hosts.contains(host);
-      });
-    }
   };
   struct Daemon {
     const fb::Daemon* record = nullptr;
@@ -71,6 +62,8 @@ class FailureReports::ReportGraph {
     size_t reporting_host_count = 0;
     size_t reporting_rack_count = 0;            // Other than its own.
     const Rack* sole_reporting_rack = nullptr;  // Set if all its reporters are in one other rack.
+    PeerGraph::Connectivity connectivity = kUnknown;
+    bool is_silent = false;
     bool reports_own_rack = false;
     bool is_reported_by_own_rack = false;
     absl::flat_hash_set<const Rack*> reported_racks;
@@ -89,11 +82,16 @@ class FailureReports::ReportGraph {
     if (daemon.record == nullptr) return daemon;
     const std::string_view rack_name = to_view(daemon.record->rack());
     daemon.host = to_view(daemon.record->host());
+    daemon.connectivity = reports_.peers_.get_connectivity(id);
+    daemon.is_silent = reports_.silent_ids_.contains(id);
     daemon.host_domain = &hosts_[daemon.host];
     daemon.rack = &racks_[rack_name];
     daemon.rack->name = rack_name;
     const auto up_count = reports_.rack_up_counts_.find(rack_name);
-    if (up_count != reports_.rack_up_counts_.end()) daemon.rack->up_count = up_count->second;
+    if (up_count != reports_.rack_up_counts_.end()) {
+      daemon.rack->up_count = up_count->second.daemon_count;
+      daemon.rack->up_host_count = up_count->second.host_count;
+    }
     return daemon;
   }
 
@@ -107,12 +105,14 @@ class FailureReports::ReportGraph {
       if (reporter->rack != target.rack) {
         other_racks.insert(reporter->rack);
         target.rack->reporting_hosts.insert(reporter->host);
+        reporter->rack->own_reporting_hosts.insert(reporter->host);
       } else if (reporter->host != target.host) {
         reporter->reports_own_rack = target.is_reported_by_own_rack = true;
       }
     }
     target.reporting_host_count = hosts.size();
     target.reporting_rack_count = other_racks.size();
+    target.rack->is_connected |= target.connectivity == kConnected;
     if (!other_racks.empty()) ++target.rack->reported_count;
     for (Rack* rack : other_racks) {
       ++rack->target_count;
@@ -140,9 +140,16 @@ class FailureReports::ReportGraph {
     });
   }
 
+  // `daemon` has lost every link to other racks, and `peer` has not.
+  static bool is_cut_off_from(const Daemon& daemon, const Daemon& peer) {
+    return daemon.connectivity == kDisconnected && peer.connectivity == kConnected;
+  }
+
   // The reporter's own reports suggest that it is cut off, and those of the target's side do not, or not yet.
   bool is_report_doubtful(const Daemon& reporter, const Daemon& target) const {
     const Rack& destination = *target.rack;
+    if (is_cut_off_from(target, reporter) && target.reported_racks.contains(reporter.rack)) return false;
+    if (is_cut_off_from(reporter, target) && target.reporting_rack_count < kImmediateRackCount) return true;
     if (may_be_only_peer(reporter, target)) return true;
     // Failures that are scattered over the racks make each of them report most others.
     const bool is_scattered = destination.suspicion_duration && destination.get_suspicion() == 0;
@@ -172,6 +179,7 @@ class FailureReports::ReportGraph {
   size_t get_required_host_count() const { return required_host_count_; }
 
   bool has_failed(const Daemon& target, ServiceTime now) const {
+    if (has_lost_all_links(target, now)) return true;
     if (target.reporting_host_count < required_host_count_) return false;
     absl::flat_hash_set<const Rack*> other_racks;
     absl::flat_hash_set<std::string_view> hosts;
@@ -191,10 +199,20 @@ class FailureReports::ReportGraph {
   }
 
  private:
-  // One rack alone reports several hosts. They may be all the peers of a rack that is cut off, whose own reports are
-  // late.
+  // This needs no comparison of the racks, and no second reporter, which a daemon with one peer host would never get.
+  static bool has_lost_all_links(const Daemon& target, ServiceTime now) {
+    return std::ranges::any_of(target.reporters, [&](const auto& item) {
+      const auto& [reporter, time] = item;
+      return is_cut_off_from(target, *reporter) && target.reported_racks.contains(reporter->rack) &&
+             now - time >= kLongDelay;
+    });
+  }
+
+  // One rack alone reports several hosts, from at least half of its own. They may be all the peers of a rack that is
+  // cut off, whose own reports are late.
   static bool may_be_only_peer(const Daemon& reporter, const Daemon& target) {
     return target.sole_reporting_rack == reporter.rack && reporter.rack->solely_reported_hosts.size() >= 2 &&
+           2 * reporter.rack->own_reporting_hosts.size() >= reporter.rack->up_host_count &&
            target.rack->get_suspicion() <= 1 && !target.reported_racks.contains(reporter.rack);
   }
 
@@ -241,12 +259,12 @@ class FailureReports::ReportGraph {
       if (is_more_suspect(source, target) || is_more_widely_reported(reporter, target)) return std::nullopt;
       if (source.get_suspicion() > 0 && source.get_suspicion() == destination.get_suspicion()) {
         if (source.is_split() != destination.is_split()) return break_tie(destination.is_split());
-        if (source.reaches_peer_rack() != destination.reaches_peer_rack()) return break_tie(source.reaches_peer_rack());
-        if (source.reaches_peer_host() != destination.reaches_peer_host()) return break_tie(source.reaches_peer_host());
+        if (source.is_connected != destination.is_connected) return break_tie(source.is_connected);
         return break_tie(std::pair(source.up_count, source.name) > std::pair(destination.up_count, destination.name));
       }
       // The reports against a rack that is cut off may arrive seconds after its own.
-      if (destination.get_suspicion() < kImmediateRackCount && reports_most_racks(source)) return kLongDelay;
+      if (!target.is_silent && destination.get_suspicion() < kImmediateRackCount && reports_most_racks(source))
+        return kLongDelay;
       if (destination.get_suspicion() > 0) return kShortDelay;
     }
     if (reporter.reporting_host_count < required_host_count_) return kShortDelay;
@@ -305,32 +323,20 @@ void FailureReports::add_report(DaemonId reporter_id, bool is_reporter_up,
   }
 }
 
-void FailureReports::add_peer_racks(DaemonId id, const pb::DaemonNotice::StatusReport& report) {
-  const auto target = targets_.find(id);
-  if (target == targets_.end()) return;
-  const fb::Daemon* daemon = find_daemon(records_, id);
-  if (daemon == nullptr) return;
-  absl::flat_hash_set<DaemonId> peer_ids;
-  for (const auto& pg : report.pgs()) peer_ids.insert(pg.complete_daemon_ids().begin(), pg.complete_daemon_ids().end());
-  for (const DaemonId peer_id : peer_ids) {
-    const fb::Daemon* peer = find_daemon(records_, peer_id);
-    if (peer == nullptr || !peer->up()) continue;
-    target->second.peer_rack_names.emplace(to_view(peer->rack()));
-    if (to_view(peer->rack()) != to_view(daemon->rack())) target->second.peer_host_names.emplace(to_view(peer->host()));
-  }
-}
-
-void FailureReports::count_daemons(const std::vector<const fb::Daemon*>& up_daemons) {
+void FailureReports::count_daemons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now) {
+  peers_.set_up_daemons(up_daemons, now);
   absl::flat_hash_set<std::string_view> hosts;
   rack_up_counts_.clear();
   for (const fb::Daemon* daemon : up_daemons) {
-    ++rack_up_counts_[std::string(to_view(daemon->rack()))];
-    hosts.insert(to_view(daemon->host()));
+    UpCounts& counts = rack_up_counts_[std::string(to_view(daemon->rack()))];
+    ++counts.daemon_count;
+    counts.host_count += hosts.insert(to_view(daemon->host())).second ? 1 : 0;
   }
   up_host_count_ = hosts.size();
 }
 
 void FailureReports::set_silent(DaemonId id, bool is_silent) {
+  presumed_silent_ids_.erase(id);
   if (is_silent) {
     silent_ids_.insert(id);
   } else {
@@ -358,6 +364,16 @@ BatchSchedule::Evidence FailureReports::get_evidence() const {
   return evidence;
 }
 
+void FailureReports::update_connectivity(ServiceTime now) {
+  if (now < next_connectivity_time_) return;
+  next_connectivity_time_ = now + kConnectivityInterval;
+  std::vector<PeerGraph::FailedLink> links;
+  for (const auto& [target_id, target] : targets_) {
+    for (const auto& [reporter_id, report] : target.reports) links.push_back({reporter_id, target_id});
+  }
+  peers_.update_connectivity(links);
+}
+
 // If the relay of one rack could have written all reports against a daemon of another, they count only if the daemon
 // supports them: it has missed a beacon, or cannot reach that rack either. Returns nullopt if they do not count.
 std::optional<ServiceTime> FailureReports::find_verification_delay(DaemonId target_id, ReportGraph& graph) const {
@@ -370,7 +386,7 @@ std::optional<ServiceTime> FailureReports::find_verification_delay(DaemonId targ
       return ServiceTime();
     source = rack;
   }
-  if (source == nullptr || silent_ids_.contains(target_id)) return ServiceTime();
+  if (source == nullptr || target.is_silent) return ServiceTime();
   return target.reported_racks.contains(source) ? std::optional(kReciprocalDelay) : std::nullopt;
 }
 
@@ -385,16 +401,17 @@ bool FailureReports::has_uncontradicted_report(DaemonId target_id, ReportGraph& 
   return std::ranges::any_of(reports, [&](const auto& item) {
     const auto& [reporter_id, report] = item;
     const ReportGraph::Daemon& reporter = graph.get_daemon(reporter_id);
-    return !report.is_void && report.last_time >= report.first_time + kContradictionTimeout &&
-           graph.is_uncontradicted(reporter) && !isolated_racks.contains(reporter.rack);
+    const ServiceTime timeout = graph.is_uncontradicted(reporter) ? kContradictionTimeout : max_doubt_duration_;
+    return !report.is_void && report.last_time >= report.first_time + timeout &&
+           !isolated_racks.contains(reporter.rack);
   });
 }
 
 // No delay can tell a late report of the other side from a missing one, but a daemon that has died is also silent.
 bool FailureReports::needs_confirmation(DaemonId target_id, ReportGraph& graph, ServiceTime now) const {
   const ReportGraph::Daemon& target = graph.get_daemon(target_id);
-  if (target.reporting_host_count < graph.get_required_host_count() || silent_ids_.contains(target_id)) return false;
-  if (has_uncontradicted_report(target_id, graph, now)) return false;
+  if (target.reporting_host_count < graph.get_required_host_count() || target.is_silent) return false;
+  if (presumed_silent_ids_.contains(target_id) || has_uncontradicted_report(target_id, graph, now)) return false;
   return std::ranges::all_of(targets_.at(target_id).reports, [&](const auto& item) {
     const auto& [reporter_id, report] = item;
     return report.is_distrusted(now) || graph.is_report_doubtful(graph.get_daemon(reporter_id), target);
@@ -410,6 +427,7 @@ void FailureReports::drop_obsolete_reports(ReportGraph& graph, ServiceTime now) 
     std::erase_if(target.reports, [&](const auto& report) {
       return now - report.second.last_time >= (report.second.is_void ? report_lifetime_ : lifetime);
     });
+    if (!daemon.is_up()) peers_.remove_daemon(id);
     if (target.reports.empty() || !daemon.is_up() || daemon.record->up_from_epoch() != target.up_from_epoch) {
       item = targets_.erase(item);
       continue;
@@ -424,6 +442,7 @@ void FailureReports::drop_obsolete_reports(ReportGraph& graph, ServiceTime now) 
 }
 
 void FailureReports::evaluate_reports(ServiceTime now) {
+  update_connectivity(now);
   ReportGraph graph(*this);
   drop_obsolete_reports(graph, now);
   unverified_ids_.clear();
@@ -438,8 +457,6 @@ void FailureReports::evaluate_reports(ServiceTime now) {
         daemon.reporters.emplace_back(&graph.get_daemon(reporter_id), start_time);
     }
     graph.count_reporters(daemon);
-    daemon.rack->peer_rack_names.insert(target.peer_rack_names.begin(), target.peer_rack_names.end());
-    daemon.rack->peer_host_names.insert(target.peer_host_names.begin(), target.peer_host_names.end());
   }
   graph.find_suspects(rack_suspicion_times_, host_suspicion_times_, now);
 
@@ -464,13 +481,17 @@ void FailureReports::evaluate_reports(ServiceTime now) {
 void FailureReports::find_isolated_daemons(ReportGraph& graph) {
   isolated_ids_.clear();
   absl::node_hash_map<DaemonId, std::string_view> first_unreachable_hosts;
-  for (const auto& [id, target] : targets_) {
+  for (auto& [id, target] : targets_) {
     if (std::ranges::binary_search(failed_ids_, id)) continue;
     const ReportGraph::Daemon& daemon = graph.get_daemon(id);
-    for (const auto& [reporter_id, report] : target.reports) {
-      if (!report.is_void) continue;
+    for (auto& [reporter_id, report] : target.reports) {
+      if (!report.is_void) {
+        report.was_reporter_disconnected = ReportGraph::is_cut_off_from(graph.get_daemon(reporter_id), daemon);
+        continue;
+      }
       const std::string_view first_host = first_unreachable_hosts.try_emplace(reporter_id, daemon.host).first->second;
-      if (first_host != daemon.host || graph.get_required_host_count() == 1) isolated_ids_.insert(reporter_id);
+      if (first_host != daemon.host || graph.get_required_host_count() == 1 || report.was_reporter_disconnected)
+        isolated_ids_.insert(reporter_id);
     }
   }
   for (auto& [id, target] : targets_) {

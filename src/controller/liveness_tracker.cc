@@ -19,12 +19,15 @@ namespace {
 using map::to_view;
 using nlohmann::json;
 
-// In beacon timeouts: a daemon that is silent for this long goes down whatever the guards say.
+// In beacon timeouts: a daemon that is silent for this long goes down whatever the guards say, and a report of
+// this age is no longer doubted.
 constexpr int kMaxGuardTimeouts = 4;
 // In beacon timeouts: the longest wait of an isolated daemon's boot.
 constexpr int kMaxBootHoldTimeouts = 2;
 // The client library relies on this limit to know when an earlier boot notice can no longer take effect.
 constexpr std::chrono::seconds kBootNoticeLifetime{10};
+// A daemon repeats its failure reports every second, each time after its boot notice.
+constexpr ServiceTime kReportArrivalDelay{1200};
 // A transition that has been due for this long is reported as blocked.
 constexpr std::chrono::seconds kBlockedWarningDelay{5};
 // A daemon sends a beacon every 10 s.
@@ -37,6 +40,11 @@ constexpr int kMaxFlapDelayFactor = 32;
 constexpr std::chrono::seconds kNewFieldOmissionDuration{3};
 
 }  // namespace
+
+LivenessTracker::LivenessTracker(const RecordReader& records, const LivenessSettings& settings)
+    : records_(records),
+      settings_(settings),
+      reports_(records, settings.report_lifetime, kMaxGuardTimeouts * settings.beacon_timeout) {}
 
 void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
   const fb::Daemon* sender = find_daemon(entry.daemon_id());
@@ -51,18 +59,31 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
   }
   if (is_booted_process || notice.has_boot())
     get_timers(*sender, now).answers_beacon_requests = entry.answers_beacon_requests();
+  if (is_booted_process && notice.has_status_report()) get_timers(*sender, now).hang_detector.add_status_report(now);
   if (!sender->up() || !is_booted_process) {
-    if (notice.has_boot()) get_timers(*sender, now).last_boot_request_time = now;
-    if (notice.has_boot() || (notice.has_cancel_boot() && !sender->up())) boot_requests_[sender->id()] = {entry, now};
+    if (notice.has_boot() || (notice.has_cancel_boot() && !sender->up())) add_boot_request(*sender, entry, now);
     return;
   }
   DaemonTimers& timers = get_timers(*sender, now);
   timers.last_beacon = timers.last_notice_time = now;
   timers.beacon_request_count = 0;
-  reports_.set_silent(sender->id(), false);
-  if (notice.has_status_report()) reports_.add_peer_racks(sender->id(), notice.status_report());
+  if (notice.beacon()) timers.hang_detector.add_beacon();
+  if (notice.has_status_report()) reports_.add_status_report(sender->id(), notice.status_report(), now);
+  const bool is_hung = sender->fullness() != fb::Fullness::Unreported &&
+                       timers.hang_detector.is_hung(timers.state_start, listening_start_, now);
+  reports_.set_silent(sender->id(), is_hung);
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
   if (notice.shutdown()) get_evidence(*sender).is_shutting_down = true;
+}
+
+void LivenessTracker::add_boot_request(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry,
+                                       ServiceTime now) {
+  DaemonTimers& timers = get_timers(sender, now);
+  if (entry.notice().has_boot()) timers.last_boot_request_time = now;
+  if (!sender.up() && to_view(sender.instance_id()) != entry.instance_id()) timers.hang_detector = {};
+  const auto previous = boot_requests_.find(sender.id());
+  const ServiceTime first_time = previous == boot_requests_.end() ? now : previous->second.first_time;
+  boot_requests_[sender.id()] = {entry, now, first_time};
 }
 
 void LivenessTracker::clear_notices(ServiceTime now) {
@@ -116,7 +137,7 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
       ++overdue_out_count_;
     }
   }
-  reports_.count_daemons(up_daemons);
+  reports_.count_daemons(up_daemons, now);
   check_beacons(up_daemons, now);
   if (timers_.size() > up_daemons.size() + down_daemons.size()) {
     std::erase_if(timers_, [this](const auto& item) { return find_daemon(item.first) == nullptr; });
@@ -156,13 +177,18 @@ std::vector<DaemonId> LivenessTracker::take_beacon_requests(ServiceTime now) {
   std::vector<DaemonId> ids;
   for (const DaemonId id : reports_.get_unverified_ids()) {
     DaemonTimers& timers = get_timers(*find_daemon(id), now);
-    if (!timers.answers_beacon_requests || timers.last_beacon < listening_start_ ||
-        now < timers.next_beacon_request_time)
-      continue;
+    const bool is_route_known = timers.last_beacon >= listening_start_;
+    if ((is_route_known && !timers.answers_beacon_requests) || now < timers.next_beacon_request_time) continue;
     // Only consecutive requests count.
     if (now >= timers.next_beacon_request_time + kBeaconRequestInterval) timers.beacon_request_count = 0;
     timers.next_beacon_request_time = now + kBeaconRequestInterval;
-    if (timers.beacon_request_count++ >= kMaxBeaconRequestCount) reports_.set_silent(id, true);
+    if (timers.beacon_request_count++ >= kMaxBeaconRequestCount) {
+      if (is_route_known) {
+        reports_.set_silent(id, true);
+      } else {
+        reports_.presume_silent(id);
+      }
+    }
     ids.push_back(id);
   }
   return ids;
@@ -227,7 +253,7 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
       continue;
     }
     if (is_flag_set("noup", daemon) || is_boot_delayed(daemon, now)) continue;
-    if (to_view(daemon.instance_id()) == request.entry.instance_id() && may_be_isolated(daemon, now)) {
+    if (to_view(daemon.instance_id()) == request.entry.instance_id() && may_be_isolated(daemon, request, now)) {
       held_boot_count_ += reports_.is_isolated(id) ? 1 : 0;
       continue;
     }
@@ -256,14 +282,15 @@ bool LivenessTracker::is_field_accepted(const std::string& name, ServiceTime now
   return rejection == field_rejection_times_.end() || now - rejection->second >= kNewFieldOmissionDuration;
 }
 
-bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, ServiceTime now) {
+bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, const BootRequest& request, ServiceTime now) {
   const DaemonTimers& timers = get_timers(daemon, now);
   const ServiceTime down_duration = now - timers.state_start;
   if (reports_.is_isolated(daemon.id())) return down_duration < kMaxBootHoldTimeouts * settings_.beacon_timeout;
+  if (!timers.was_reported && daemon.down_reason() != fb::DownReason::Reports) return false;
+  if (now < request.first_time + kReportArrivalDelay) return true;
   // Its own reports may start later than those against it.
   const bool is_rack_down = mostly_down_racks_.contains(to_view(daemon.rack()));
-  return timers.was_reported &&
-         down_duration < (is_rack_down ? FailureReports::kLongDelay : FailureReports::kShortDelay);
+  return down_duration < (is_rack_down ? FailureReports::kLongDelay : FailureReports::kShortDelay);
 }
 
 bool LivenessTracker::is_boot_delayed(const fb::Daemon& daemon, ServiceTime now) {
@@ -366,6 +393,7 @@ LivenessTracker::DaemonTimers& LivenessTracker::get_timers(const fb::Daemon& dae
   if (is_same_boot && timers.is_up == daemon.up()) return timers;
   restarted.was_reported = is_same_boot && timers.was_reported;
   restarted.answers_beacon_requests = timers.answers_beacon_requests;
+  restarted.hang_detector = timers.hang_detector;  // The library boots a hung application again.
   restarted.last_notice_time = restarted.last_boot_request_time = timers.last_boot_request_time;
   reports_.set_silent(daemon.id(), false);
   return timers = restarted;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "controller/failure_reports.h"
+#include "controller/hang_detector.h"
 #include "protocol/local.pb.h"
 #include "protocol/relay_control.pb.h"
 
@@ -24,8 +25,7 @@ struct LivenessSettings {
 // Each list_ function returns its commands until the records show their effect; the module checks them again.
 class LivenessTracker {
  public:
-  LivenessTracker(const RecordReader& records, const LivenessSettings& settings)
-      : records_(records), settings_(settings), reports_(records, settings.report_lifetime) {}
+  LivenessTracker(const RecordReader& records, const LivenessSettings& settings);
 
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   // For a member that is not the leader, and so receives no notices. Restarts the beacon timeouts.
@@ -64,6 +64,7 @@ class LivenessTracker {
   struct BootRequest {
     pb::DaemonNoticeBatch::Entry entry;
     ServiceTime time;
+    ServiceTime first_time;  // Of its uninterrupted repetitions to this leader.
   };
   // Restarted whenever the daemon boots or goes down.
   struct DaemonTimers {
@@ -79,8 +80,10 @@ class LivenessTracker {
     // Unlike `last_beacon`, only a received notice sets these.
     ServiceTime last_notice_time{};  // Of this boot, its request included.
     ServiceTime last_boot_request_time{};
+    HangDetector hang_detector{};
   };
 
+  void add_boot_request(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   const fb::Daemon* find_daemon(DaemonId id) const;
   bool is_flag_set(std::string_view flag, const fb::Daemon& daemon) const;
   DaemonTimers& get_timers(const fb::Daemon& daemon, ServiceTime now);
@@ -88,7 +91,7 @@ class LivenessTracker {
   FailureEvidence& get_evidence(const fb::Daemon& daemon);
   void check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now);
   bool is_field_accepted(const std::string& name, ServiceTime now) const;
-  bool may_be_isolated(const fb::Daemon& daemon, ServiceTime now);
+  bool may_be_isolated(const fb::Daemon& daemon, const BootRequest& request, ServiceTime now);
   bool is_boot_delayed(const fb::Daemon& daemon, ServiceTime now);
 
   const RecordReader& records_;

@@ -175,6 +175,11 @@ TEST_F(LivenessWithRackRelays, ATargetBehindAnEarlierReleaseIsNotAskedForABeacon
   EXPECT_EQ(request_count, 0);
 }
 
+TEST_F(LivenessWithRackRelays, NewLeaderDoesNotBelieveTheRelayAboutATargetWhoseRouteIsUnknown) {
+  tracker.clear_notices(now);
+  EXPECT_EQ(run_until_failure(0), 8s);
+}
+
 TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountWithThoseOfASecond) {
   send_reports({8});
   EXPECT_THAT(list_confirmed_failures(), SizeIs(1));
@@ -291,6 +296,42 @@ TEST_F(Liveness, ReportsThatAreNotRepeatedLastUntilTheirTargetsHaveMissedABeacon
   EXPECT_EQ(repeat_reports({8, 10}, {0, 1, 2, 3, 4, 5, 6, 7}, 1s, 8), 1s);
   advance_time(12s, 8);
   EXPECT_THAT(tracker.list_failures(now), SizeIs(8));
+}
+
+TEST_F(Liveness, TwoOfFiveHostsOfARackAreBelievedAfterTwoSeconds) {
+  for (DaemonId id = 0; id < daemons.size(); ++id) {
+    daemons[id].host = "host" + std::to_string(id);
+    daemons[id].rack = "rack" + std::to_string(id / 5);
+    set_up_state(id, true);
+  }
+  advance_time(1s);
+  EXPECT_EQ(repeat_reports({0, 1}, {5, 6}, 100s), 2s);
+}
+
+TEST_F(Liveness, NewLeaderBelievesDoubtedReportersOnceTheirTargetsIgnoreRequestsFor3Seconds) {
+  advance_time(2s);
+  tracker.clear_notices(now);
+  const ServiceTime start_time = now;
+  for (; now < start_time + 20s && tracker.list_failures(now).empty(); now += 100ms) {
+    tracker.take_beacon_requests(now);
+    for (const DaemonId target_id : {0, 1, 2, 3}) {
+      for (const DaemonId reporter_id : {4, 6}) send_report(reporter_id, target_id);
+    }
+  }
+  EXPECT_EQ(now - start_time, 3200ms);
+}
+
+TEST_F(Liveness, NewLeaderAwaitsTheReportsThatFollowTheBootNoticeOfAnIsolatedDaemon) {
+  for (const DaemonId id : {0, 1}) {
+    daemons[id].down_reason = fb::DownReason::Reports;
+    set_up_state(id, false);
+  }
+  advance_time(30s);
+  tracker.clear_notices(now);
+  for (const DaemonId id : {0, 1}) send_boot(id);
+  EXPECT_THAT(tracker.list_boots(now), IsEmpty());
+  EXPECT_EQ(repeat_reports({0}, {4, 8}, 2s), 2s);
+  EXPECT_THAT(tracker.list_boots(now), ElementsAre(HasSubstr(R"("id":1)")));
 }
 
 TEST_F(Liveness, NodownBlocksReportsButNotShutdown) {

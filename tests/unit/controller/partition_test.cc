@@ -34,10 +34,23 @@ struct Partition {
 
 void PrintTo(const Partition& partition, std::ostream* stream) { *stream << partition.name; }
 
-class PartitionTest : public testing::TestWithParam<Partition> {
+class TrackerTest : public testing::Test {
  protected:
-  PartitionTest()
-      : daemons((size_t{shape.rack_count} * shape.hosts_per_rack + shape.extra_host_count) * shape.daemons_per_host) {
+  void store_daemon(DaemonId id, bool is_up) {
+    daemons[id].up = is_up;
+    records.put_record(map::make_daemon_key(id), map::encode_record(daemons[id]));
+  }
+
+  std::vector<fb::DaemonT> daemons;
+  RecordSet records;
+  LivenessTracker tracker{records, {}};
+  ServiceTime now{};
+};
+
+class PartitionTest : public TrackerTest, public testing::WithParamInterface<Partition> {
+ protected:
+  PartitionTest() {
+    daemons.resize((size_t{shape.rack_count} * shape.hosts_per_rack + shape.extra_host_count) * shape.daemons_per_host);
     std::mt19937 random_engine(1);
     for (DaemonId id = 0; id < daemons.size(); ++id) {
       fb::DaemonT& daemon = daemons[id];
@@ -72,11 +85,6 @@ class PartitionTest : public testing::TestWithParam<Partition> {
     if (is_hung(id) || is_hung(peer_id)) return true;
     return is_isolated(id) != is_isolated(peer_id) || (shape.are_hosts_cut_apart && is_isolated(id) &&
                                                        id / shape.daemons_per_host != peer_id / shape.daemons_per_host);
-  }
-
-  void store_daemon(DaemonId id, bool is_up) {
-    daemons[id].up = is_up;
-    records.put_record(map::make_daemon_key(id), map::encode_record(daemons[id]));
   }
 
   // Every daemon repeats its reports, and its boot while it is down, once per second.
@@ -129,12 +137,8 @@ class PartitionTest : public testing::TestWithParam<Partition> {
 
   static constexpr ServiceTime kStep = 250ms;
   const Partition shape = GetParam();
-  std::vector<fb::DaemonT> daemons;
   std::vector<std::tuple<DaemonId, DaemonId, ServiceTime>> cut_links;
   std::map<DaemonId, int> down_counts;
-  RecordSet records;
-  LivenessTracker tracker{records, {}};
-  ServiceTime now{};
 };
 
 TEST_P(PartitionTest, OnlyTheIsolatedSideGoesDownOnceAndReturnsAfterTheRepair) {
@@ -237,7 +241,7 @@ TEST_P(DoubtedReporterTest, HungDaemonsGoDownIfNobodyReportsTheirReporters) {
   EXPECT_THAT(tracker.list_warnings(now), testing::IsEmpty());
 }
 
-// Expected failure: the 2 s of other failure reports do not hold here.
+// Expected failure: without status reports, the 2 s of other failure reports do not hold here.
 TEST_P(DoubtedReporterTest, HungDaemonsGoDownWithinThirtySeconds) {
   EXPECT_NONFATAL_FAILURE(expect_only_failed_daemons_down(), "expected_counts");
 }
@@ -251,10 +255,13 @@ INSTANTIATE_TEST_SUITE_P(
 
 using HungMajorityTest = MultipleFaultTest;
 
-// Expected failure: these notices equal those of a rack that has lost only its outgoing connections.
+// Expected failure: without status reports, these notices equal those of a rack that has lost only its outgoing
+// connections.
 TEST_P(HungMajorityTest, HungDaemonsGoDown) {
   EXPECT_NONFATAL_FAILURE(expect_only_failed_daemons_down(100s), "expected_counts");
 }
+
+TEST_P(HungMajorityTest, HungDaemonsGoDownAfterFourBeaconTimeouts) { expect_only_failed_daemons_down(1205s); }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, HungMajorityTest,
                          testing::Values(Partition{"TwoRacksOfThree", 3, 2, 1, 0, 0, 0s, false, false, 0, UINT32_MAX,
@@ -281,6 +288,153 @@ TEST_P(AmbiguousFaultTest, OnlyTheFailedDaemonsGoDown) {
 INSTANTIATE_TEST_SUITE_P(Shapes, AmbiguousFaultTest,
                          testing::Values(Partition{"TwoOfThreeHostsWithOnePeerRack", 2, 2, 1, 2, 0, 0s, true, false, 1,
                                                    UINT32_MAX, false, false}));
+
+// Every daemon is the primary of one PG for each of its peers, and reports its status every second.
+class PeerEvidenceTest : public TrackerTest {
+ protected:
+  using Ids = std::set<DaemonId>;
+
+  // Each daemon has a host of its own.
+  void create_racks(std::initializer_list<int> daemon_counts) {
+    for (const int count : daemon_counts) {
+      const std::string rack = "rack" + std::to_string(daemons.size());
+      for (int index = 0; index < count; ++index) {
+        fb::DaemonT& daemon = daemons.emplace_back();
+        daemon.id = daemons.size() - 1;
+        daemon.host = "host" + std::to_string(daemon.id);
+        daemon.rack = rack;
+        daemon.fullness = fb::Fullness::Available;
+        store_daemon(daemon.id, true);
+      }
+    }
+  }
+
+  void add_peers(const Ids& first_ids, const Ids& second_ids) {
+    for (const DaemonId first_id : first_ids) {
+      for (const DaemonId second_id : second_ids) links.insert({{first_id, second_id}, {second_id, first_id}});
+    }
+  }
+
+  // Each of `reporter_ids` reports those of `target_ids` that are its peers.
+  void start_reports(const Ids& reporter_ids, const Ids& target_ids) {
+    for (const auto& link : links) {
+      if (reporter_ids.contains(link.first) && target_ids.contains(link.second)) reported_links.insert(link);
+    }
+  }
+
+  void send_notices(DaemonId id) {
+    pb::DaemonNoticeBatch::Entry entry;
+    entry.set_daemon_id(id);
+    entry.set_answers_beacon_requests(true);
+    pb::DaemonNotice::StatusReport status;
+    for (const auto& [own_id, peer_id] : links) {
+      if (own_id != id) continue;
+      auto& pg = *status.add_pgs();
+      pg.set_pg(peer_id);
+      if (reported_links.contains({id, peer_id})) {
+        entry.mutable_notice()->mutable_failure_report()->set_target_id(peer_id);
+        tracker.add_notice(entry, now);
+      } else {
+        pg.set_state(pb::DaemonNotice::PgStatus::CLEAN);
+        pg.add_complete_daemon_ids(peer_id);
+      }
+    }
+    if (hung_ids.contains(id)) return;
+    *entry.mutable_notice()->mutable_status_report() = status;
+    if (!daemons[id].up) entry.mutable_notice()->mutable_boot();
+    tracker.add_notice(entry, now);
+  }
+
+  // Returns the daemons that are down, of which none may boot.
+  Ids run_for(ServiceTime duration) {
+    for (const ServiceTime end_time = now + duration; now < end_time; now += 250ms) {
+      if (now % 1s == 0s) tracker.scan_daemons(now);
+      for (DaemonId id = 0; now % 1s == 0s && id < daemons.size(); ++id) send_notices(id);
+      for (const std::string& body : tracker.list_failures(now)) {
+        const DaemonId id = nlohmann::json::parse(body)["id"];
+        down_ids.insert(id);
+        store_daemon(id, false);
+      }
+      for (const DaemonId id : tracker.take_beacon_requests(now)) {
+        pb::DaemonNoticeBatch::Entry entry;
+        entry.set_daemon_id(id);
+        entry.set_answers_beacon_requests(true);
+        entry.mutable_notice()->set_beacon(true);
+        tracker.add_notice(entry, now);
+      }
+      EXPECT_THAT(tracker.list_boots(now), testing::IsEmpty());
+    }
+    return down_ids;
+  }
+
+  std::set<std::pair<DaemonId, DaemonId>> links, reported_links;
+  Ids hung_ids, down_ids;
+};
+
+TEST_F(PeerEvidenceTest, HungRackOfTwoGoesDownTwoSecondsAfterItsReports) {
+  create_racks({3, 3});
+  add_peers({0, 1, 2}, {3, 4, 5});
+  run_for(12s);
+  hung_ids = {3, 4, 5};
+  run_for(1s);
+  start_reports({0, 1, 2}, hung_ids);
+  EXPECT_EQ(run_for(2250ms), hung_ids);
+
+  // Their libraries boot them again.
+  run_for(2750ms);
+  for (const DaemonId id : std::exchange(down_ids, {})) store_daemon(id, true);
+  EXPECT_EQ(run_for(2250ms), hung_ids);
+}
+
+TEST_F(PeerEvidenceTest, OfTwoReportedRacksOnlyTheHungDaemonsGoDown) {
+  create_racks({2, 2, 2});
+  add_peers({0, 1}, {2, 3, 4, 5});
+  run_for(12s);
+  hung_ids = {2, 3, 4};
+  run_for(1s);
+  start_reports({0, 1}, {2, 3, 4, 5});
+  EXPECT_EQ(run_for(2250ms), hung_ids);
+}
+
+TEST_F(PeerEvidenceTest, DaemonThatLosesOneStatusReportIsNotHung) {
+  create_racks({3, 3});
+  add_peers({0, 1, 2}, {3, 4, 5});
+  start_reports({0, 1, 2}, {3, 4, 5});
+  for (int second = 0; second < 60; ++second) {
+    hung_ids = second % 5 == 0 && second != 30 ? Ids() : Ids{3, 4, 5};
+    ASSERT_EQ(run_for(1s), Ids());
+  }
+}
+
+TEST_F(PeerEvidenceTest, IsolatedRackWithAllPeersOnOneHostGoesDownAndStaysDown) {
+  create_racks({3, 1, 2});
+  add_peers({0, 1, 2, 4, 5}, {3});
+  run_for(2s);
+  start_reports({0, 1, 2}, {3});
+  EXPECT_EQ(run_for(60s), Ids());
+  start_reports({3}, {0, 1, 2});
+  EXPECT_EQ(run_for(100s), (Ids{0, 1, 2}));
+}
+
+TEST_F(PeerEvidenceTest, TwoIsolatedHostsThatReportFirstGoDown) {
+  create_racks({3, 3, 3});
+  add_peers({0, 1, 2, 3, 4, 5}, {6, 7, 8});
+  run_for(2s);
+  start_reports({0, 3}, {6, 7, 8});
+  EXPECT_EQ(run_for(60s), Ids());
+  start_reports({6, 7, 8}, {0, 3});
+  EXPECT_EQ(run_for(100s), (Ids{0, 3}));
+}
+
+using UnknownPeersTest = MultipleFaultTest;
+
+// Expected failure: without status reports, these notices equal those of the isolation of host 3.
+TEST_P(UnknownPeersTest, RackWithAllPeersOnOneHostGoesDown) {
+  std::erase_if(cut_links, [](const auto& link) { return std::get<0>(link) != 3 && std::get<1>(link) != 3; });
+  EXPECT_NONFATAL_FAILURE(expect_only_failed_daemons_down(), "expected_counts");
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, UnknownPeersTest, testing::Values(Partition{"OneRackOfThree", 3, 3, 1, 3, 0, 0s}));
 
 }  // namespace
 }  // namespace clustermap::controller
