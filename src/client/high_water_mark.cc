@@ -127,10 +127,10 @@ void HighWaterMark::load_record(const std::string& contents) {
       copy_ && copy_->try_read_contents(as_writable_bytes(std::span(&copy, 1))) && is_valid(copy.record);
   has_copy_id_ = has_copy && copy.copy_id == copy_id;
   if (has_copy_id_) copy_id_ = copy_id;
-  if (!has_copy_id_ && flag_ && record.boot_id_hash != kCleanShutdown) {
+  // A deferral outlasts a reboot: an agent that was confirmed after it has every epoch from before it.
+  if (!has_copy_id_ && flag_ && record.boot_id_hash != kCleanShutdown && writer_boot_id_hash == boot_id_hash_) {
     if (flag_->get_value() == MarkFlag::Value::kOutdated) return;
-    // A deferral outlasts a reboot: an agent that was confirmed after it has every epoch from before it.
-    const bool is_unsynced = copy_id != 0 && writer_boot_id_hash == boot_id_hash_;
+    const bool is_unsynced = copy_id != 0;
     // fsync() reports a failed writeback, after which the page cache may have dropped an update.
     if (is_unsynced && (flag_->get_value() != MarkFlag::Value::kCurrent || fsync(file_.get_descriptor()) != 0)) return;
   }

@@ -86,6 +86,17 @@ TEST_P(HighWaterMarkDeathTest, LateWriteDoesNotUndoAnInvalidation) {
   EXPECT_EQ(open_mark("mark").get_epoch_before_agent(), std::nullopt);
 }
 
+TEST_P(HighWaterMarkDeathTest, InvalidationDoesNotAffectALaterRecordOfAnOlderRelease) {
+  constexpr size_t kOldRecordBytes = 72;
+  crash_after_update("mark", [](HighWaterMark& mark) {
+    mark.set_epoch(7);
+    mark.try_invalidate_outdated_file();
+  });
+  crash_at_epoch("other", 9);
+  os::write_file(disk.get_path() / "mark", os::read_file(disk.get_path() / "other").substr(0, kOldRecordBytes));
+  EXPECT_EQ(open_mark("mark").get_epoch(), EpochNumber{9});
+}
+
 TEST_P(HighWaterMarkDeathTest, OutdatedCopyInOtherSharedMemoryIsNotTrusted) {
   crash_at_epoch("mark", 1);
   const test::TemporaryDirectory other_shared_memory;
