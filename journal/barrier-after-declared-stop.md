@@ -33,10 +33,21 @@ were down before. A stale daemon must
 probe half of the fleet, not only the peers of its PGs. The rule binds the storage system, so one that was written for 0.4 keeps
 the gap.
 
+## A majority that is marked lost
+
+Rule 11 lets a majority serve, so the barrier now applies the converse: while the unconfirmed down daemons are more than
+half, it does not take `mark-lost` for a stop. It reads only the records, so a restart changes nothing.
+
+Cost: after a majority is really destroyed, barriers fail until its lost daemons are replaced or removed. 0.4 needed only
+`mark-lost`. The count includes daemons that were stopped for other reasons and never removed.
+
 ## What has no fix
 
+`replace` and `remove` are still trusted, and so is the boot of enough new daemons to outnumber the old ones. The manual
+promises that a barrier waits at most 3 s for a replaced or removed process, and that by peering a stale map suffices.
+
 Take two runs. In one, a majority of the daemons is destroyed. In the other, they and the fenced VM are cut off from everything
-else. No message crosses in either, so the map service behaves the same in both, and after the operator's command the barrier
+else. No message crosses in either, so the map service behaves the same in both, and after the removal the barrier
 must succeed in the first, or no VM could ever be fenced again. The daemons cannot tell the second run from a failure of the
 map service and of a minority of the daemons. A larger share only moves this limit, since all daemons can be cut off, and it
 lets fewer failures stop all I/O.
@@ -56,7 +67,11 @@ at once; it now starts the same 3 s.
 Another model found that a reachable peer told nothing if the stale map showed it as down, or at an old address. A stale
 process now probes down peers, and each peer sends the declaration to the process's last address until that answers.
 
+A suspicion that a paused acting set serves again when it resumes after `mark-lost` did not reproduce: it refused all of
+3,343 requests, with and without a connection to the other daemons.
+
 ## Test
 
-`tests/object_store/test_store_declared_stop.py`, whose isolated majority is expected to fail, and
+`tests/object_store/test_store_declared_stop.py`, whose removal of an isolated majority is expected to fail.
+`WaitsForALostProcessWhileTheUnconfirmedOnesAreAMajority` and
 `OutlastsAProcessThatServesByPeeringAfterItIsDeclaredStopped` in `tests/unit/gateway/barrier_test.cc`.

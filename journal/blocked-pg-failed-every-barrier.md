@@ -17,6 +17,9 @@ not booted since the PG's last report of peering. So a restart of that daemon al
 
 **What remains.** That knowledge is in the leader's memory. A PG that has not peered under the current leader, or since its
 creation, fails the barrier as before. Closing that needs past intervals from the stored epochs, which may be trimmed.
+A second attempt let the example's primary report its peering although an acting daemon does not answer. The test still
+failed, because that primary also reaches no daemon of an earlier interval, so it was reverted. Exempting a pool with fewer
+unconfirmed daemons than its `min_size` is unsafe, because the map does not show an earlier, lower `min_size`.
 
 Trimming no longer blocks peering itself: the primary then [asks every daemon](store-old-copy-blocks-peering.md). Retaining
 the epochs of a blocked PG without limit would let one PG fill the members' disks.

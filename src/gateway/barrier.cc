@@ -80,4 +80,16 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
   return query;
 }
 
+std::set<DaemonId> Barrier::list_isolated_lost_daemons() const {
+  std::set<DaemonId> lost_ids;
+  size_t unconfirmed_count = 0;
+  for (const auto& [id, process] : processes_.get_latest()) {
+    if (process.is_up || confirmed_ids_.contains({id, process.instance_id})) continue;
+    ++unconfirmed_count;
+    if (process.is_marked_lost) lost_ids.insert(id);
+  }
+  if (2 * unconfirmed_count <= processes_.get_latest().size()) lost_ids.clear();
+  return lost_ids;
+}
+
 }  // namespace clustermap::gateway

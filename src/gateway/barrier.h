@@ -17,6 +17,9 @@ namespace clustermap::gateway {
 //    process may be cut off with its whole acting set, and the current map does not tell which PGs that set had.
 //    A PG is exempt if the controller knows its acting sets since it last peered, and each has no such process, or has
 //    a confirmed one whose earlier leases have expired.
+// 4. No unconfirmed process is marked lost, or the unconfirmed down processes are no majority. A majority may be cut
+// off
+//    together, and then no peer tells that process to stop.
 class Barrier {
  public:
   // The epoch is chosen before `now`. `processes` must outlive the barrier.
@@ -36,6 +39,8 @@ class Barrier {
   pb::ControllerQuery::Peering make_peering_query(const RecordReader& records) const;
   // From then on, no primary has a lease that a pending daemon granted before its confirmation.
   feed::TimePoint get_lease_expiry_time() const { return confirmation_time_ + DaemonProcesses::kStopDelay; }
+  // Condition 4 holds if the result is empty.
+  std::set<DaemonId> list_isolated_lost_daemons() const;
 
  private:
   using Process = DaemonProcesses::Process;

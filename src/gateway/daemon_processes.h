@@ -25,6 +25,7 @@ class DaemonProcesses {
     EpochNumber down_epoch = 0;                 // Not before the one that marked it down.
     feed::TimePoint down_time{};
     bool is_declared_stopped = false;  // It could serve a stale map until `down_time`.
+    bool is_marked_lost = false;       // It served by peering until then, and had not shut down.
   };
 
   void handle_snapshot(const EpochState& state, feed::TimePoint now);

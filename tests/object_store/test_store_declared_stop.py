@@ -41,9 +41,9 @@ def stop_unrelated_daemons(store, acting_daemons, daemon_count):
         ("daemon.remove", "running"),
         ("daemon.mark_lost", "restarted"),
         ("daemon.mark_lost", "unreachable"),
-        ("daemon.mark_lost", "unreachable_or_down"),
+        ("daemon.replace", "unreachable_or_down"),
         ("daemon.replace", "unknown_address"),
-        pytest.param("daemon.mark_lost", "isolated_majority", marks=MAJORITY_ISOLATION),
+        pytest.param("daemon.remove", "isolated_majority", marks=MAJORITY_ISOLATION),
     ],
 )
 def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster, command_type, peer_state):
@@ -72,3 +72,23 @@ def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster,
             store.apply_command("batch", commands=[command | {"id": daemon.id} for daemon in daemons])
             assert request_barrier(store, epoch, 50_000)["reached"]
             check_promise(primary.write_object(NAME, "fenced") != {"result": {}}, "the fenced instance wrote")
+
+
+def test_barrier_fails_until_a_majority_that_is_marked_lost_is_removed(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+        primary, *_ = daemons = get_acting_daemons(store)
+        daemons += [daemon for daemon in store.daemons if daemon not in daemons][:2]
+        ids = {daemon.id for daemon in daemons}
+        with cut_off_from_map(daemons):
+            store.network.isolate_daemons(ids)
+            epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+            mark_daemons(store, "daemon.mark_down", daemons)
+            mark_daemons(store, "daemon.mark_lost", daemons)
+            barrier = request_barrier(store, epoch, 5000)
+            assert not barrier["reached"] and barrier["unconfirmed_down_daemons"] == sorted(ids)
+            write_until_acknowledged(primary, "fenced")
+            for daemon in daemons:
+                daemon.kill()
+            mark_daemons(store, "daemon.remove", daemons)
+            assert request_barrier(store, epoch, 50_000)["reached"]

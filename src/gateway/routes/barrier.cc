@@ -42,11 +42,13 @@ class BarrierCollector final : public RelayQueries::Collector {
     barrier_.update_processes();
     const std::string obstacle = find_obstacle();
     if (!obstacle.empty() && !has_timed_out) return false;
+    std::set<DaemonId> down_ids = barrier_.list_stopping_daemons();
+    down_ids.merge(barrier_.list_isolated_lost_daemons());
     Json body = describe_state(services_.replica.get_state(), false);
     body.update({{"barrier_epoch", epoch_},
                  {"reached", obstacle.empty()},
                  {"pending_daemons", barrier_.list_pending_daemons()},
-                 {"unconfirmed_down_daemons", barrier_.list_stopping_daemons()},
+                 {"unconfirmed_down_daemons", down_ids},
                  {"pending_pgs", Json::array()}});
     if (!obstacle.empty()) {
       for (const UnpeeredPgs::Pg& pg :
@@ -68,6 +70,12 @@ class BarrierCollector final : public RelayQueries::Collector {
       return fmt::format("{} up daemons did not confirm it", barrier_.list_pending_daemons().size());
     }
     if (std::string obstacle = check_peering(); !obstacle.empty()) return obstacle;
+    if (const size_t lost_count = barrier_.list_isolated_lost_daemons().size(); lost_count > 0) {
+      return fmt::format(
+          "most daemons are down, so {} that are marked lost may be cut off with them and still serve; start half of "
+          "all daemons, or power off the lost ones and replace or remove them",
+          lost_count);
+    }
     if (os::BootClock::now() >= barrier_.get_stop_time()) return "";
     return "a process that was just marked down or replaced may serve for up to 3 s";
   }

@@ -120,6 +120,25 @@ TEST_F(BarrierTest, OutlastsAProcessThatServesByPeeringAfterItIsDeclaredStopped)
   EXPECT_LE(Barrier(processes, now).get_stop_time(), now);
 }
 
+TEST_F(BarrierTest, WaitsForALostProcessWhileTheUnconfirmedOnesAreAMajority) {
+  const auto list_lost_ids = [this] { return Barrier(processes, now).list_isolated_lost_daemons(); };
+  for (const uint32_t id : {0, 1, 2, 3}) boot_daemon(id, "a", /*serves_by_peering=*/true);
+  for (const uint32_t id : {0, 1}) mark_down(id);
+  change_daemon(0, [this](fb::DaemonT& daemon) { daemon.lost_epoch = state.epoch; });
+  EXPECT_THAT(list_lost_ids(), IsEmpty());
+  mark_down(2);
+  EXPECT_THAT(list_lost_ids(), ElementsAre(0));
+
+  processes = {};  // The gateway restarts.
+  processes.handle_snapshot(state, now += 1h);
+  Barrier barrier(processes, now);
+  EXPECT_THAT(barrier.list_isolated_lost_daemons(), ElementsAre(0));
+  barrier.record_confirmation(2, "a", now);
+  EXPECT_THAT(barrier.list_isolated_lost_daemons(), IsEmpty());
+  change_daemon(0, [](fb::DaemonT& daemon) { daemon.instance_id.clear(); });
+  EXPECT_THAT(list_lost_ids(), IsEmpty());
+}
+
 TEST_F(BarrierTest, OutlastsADownProcessThatServesByPeeringAfterItsSuccessorBoots) {
   boot_daemon(0, "old", /*serves_by_peering=*/true);
   mark_down(0);
