@@ -17,9 +17,12 @@ The agent passes on the hello that each daemon has signed. Its challenge is a ha
 useless to another agent, and libraries since 0.2 need no change. The record of an agent whose key an enroller added has
 `needs_session_proofs`, and its relay then verifies that signature.
 
-Agents came with 0.2 and the relays of racks with 0.3, and 0.2 has all three features. A rack's relay, an enroller's agent,
-their sessions and their boot notices therefore count as having them. A rack's relay refuses a daemon that really lacks one.
-A future feature will need a signed declaration, because an honest relay can lack it.
+Agents came with 0.2 and the relays of racks with 0.3, and 0.2 has all three features. A boot notice without one
+is therefore dropped if it comes through a rack's relay or an enroller's agent, and a rack's relay refuses a daemon that
+really lacks one. A future feature will need a signed declaration, because an honest relay can lack it.
+
+At first their hellos and sessions also counted as having the features. That broke the promise that requiring a feature
+fails while a connected subscriber or relay lacks it. They block it again, by name, and `force` disconnects them.
 
 The first attempt ignored only sessions that the map does not list, and refused an enroller once a daemon of the host had
 booted. That missed a name that was claimed before the boot, and refused a procedure of 0.4's manual. It is removed.

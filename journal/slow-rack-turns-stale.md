@@ -23,6 +23,13 @@ takes five times as long as the last, and the rate recovered between them.
 Cost: bulk writes run below the pace of the slowest rack. A rack that is slower than the floor, or one slow host, can
 still turn stale.
 
+## A regression of the fix
+
+A model reviewing changed tests found that a rack at 100 changes/s now held writers to 1,310 changes/s, where 0.4's test
+required 8,500. That rack turned stale all the same, because the leader admits 300 changes/s without pacing. A relay now
+measures the bytes of deltas that a connection has applied between two answers, and counts one below that rate as stalled.
+The original workload gets 9,320 changes/s again. Cost: a relay computes each delta's size once more.
+
 ## Why one slow link stays open
 
 A fresh daemon has every epoch that is 3 s old, and a grant's random key cannot be compressed. A link below the rate of
@@ -33,10 +40,5 @@ For a faster link the leader could follow the slowest host, but that is the bug 
 
 ## Test
 
-`KeepsTheDaemonsOfASlowRackFresh` and `ARackThatNeverCatchesUpLeavesBulkWritersAFloor` in `publication_control_test.cc`.
-The test that the worst rack is ignored used hosts that apply 100 changes/s, and so asserted this bug. Its hosts now
-stall.
-
-A model that did not write the change reviewed that test. The original workload now gets 1,310 changes/s where the test
-required 8,500, which is the cost above. The new workload had also lost the single slow host in another rack, which must
-still limit nobody. `IgnoresAStalledRackAndASlowHost` restores it with the original limit.
+`KeepsTheDaemonsOfASlowRackFresh`, the two tests of the floor, and 0.4's unchanged `IgnoresTheWorstRackAndAStalledHost` in
+`publication_control_test.cc`.

@@ -15,7 +15,7 @@ Status check_relay_listed(const RecordReader& records, std::string_view relay_na
 Status check_downstream_rack(const RecordReader& records, std::string_view relay_name, const Identity& downstream) {
   const std::string_view rack = map::find_relay_rack(records, relay_name);
   if (rack.empty()) return {};
-  // The upstream would ignore the gap, and require the feature without `force`.
+  // The upstream would drop its boot notice.
   if (downstream.is_daemon() && (kBaselineFeatures & ~downstream.features) != 0) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("{} lacks a feature of release 0.2, so it must use a member or a standalone relay",

@@ -11,6 +11,8 @@ namespace clustermap {
 // Shorter delays are only counted.
 inline constexpr uint32_t kMinListedDelayMs = 20;
 inline constexpr uint32_t kMinAnsweredDelayMs = 80;
+// The leader admits this much for each flow without pacing: 300 changes per second.
+inline constexpr double kGuaranteedBytesPerSecond = 38'400;
 // The time between two reports while one lists a delay, and otherwise.
 inline constexpr std::chrono::milliseconds kListedDelayInterval{80};
 inline constexpr std::chrono::milliseconds kDaemonDelayInterval{1000};

@@ -6,7 +6,7 @@
 
 #include "base/token_bucket.h"
 #include "paxos/types.h"
-#include "protocol/delivery.pb.h"
+#include "protocol/daemon_delays.h"
 
 namespace clustermap::replica {
 
@@ -22,7 +22,7 @@ class PublicationLimiter {
   using SourceId = std::pair<uint32_t, uint64_t>;  // The member of a relay process, and its connection there.
 
   static constexpr double kBytesPerChange = 128;  // The mean of the reference workload's updates.
-  static constexpr double kGuaranteedRate = 300 * kBytesPerChange;
+  static constexpr double kGuaranteedRate = kGuaranteedBytesPerSecond;
 
   // Each flow has one.
   static TokenBucket make_flow_bucket() { return {kGuaranteedRate, kGuaranteedRate / 2}; }

@@ -20,13 +20,14 @@ from harness import wait_until
 from harness.agents import Agent, Host
 from harness.epochs import advance_epoch
 from harness.relay_connection import FrameStream
+from harness.reporting_fleet import ALL_FEATURES
 from harness.scripted_replica import get_message_type
 from harness.signed_hello import add_agent, hash_name, send_relay_hello
 from harness.subscribers import create_daemon, grant_client, send_hello
 
 BEACON_REQUEST_TIMEOUT_S = 3
 MAX_RACK_SESSIONS = 1 << 17
-BOOT_NOTICE = {"boot": {"addresses": ["198.51.100.1:6800"]}}
+BOOT_NOTICE = {"boot": {"addresses": ["198.51.100.1:6800"], "features": ALL_FEATURES}}
 
 
 @pytest.fixture
@@ -272,7 +273,7 @@ def test_rack_relay_describes_only_its_rack_to_operators(cluster, stack, has_cor
 
 
 @pytest.mark.parametrize("has_core_relay", [False, True])
-def test_rack_relay_lists_only_its_own_subscribers_and_blocks_no_feature(cluster, stack, has_core_relay):
+def test_rack_relay_blocks_a_feature_only_for_its_own_subscribers(cluster, stack, has_core_relay):
     member = cluster.members[0]
     relay = cluster.add_relay("a0", rack="rack0")
     add_agent(cluster, "own", rack="rack0")
@@ -293,10 +294,14 @@ def test_rack_relay_lists_only_its_own_subscribers_and_blocks_no_feature(cluster
     wait_until(lambda: member.get("/v1/sessions?client=vm3").json["items"], "the session of the relay's own rack")
     assert len(member.get("/v1/sessions").json["items"]) == 2
     cluster.apply_command({"type": "feature.require", "feature": "acting_sets"})
-    cluster.apply_command({"type": "feature.require", "feature": "client_assignment"})
+    refusal = cluster.resolve_command({"type": "feature.require", "feature": "client_assignment"})
+    assert b"behind relay a0" in refusal.body and b"vm3" in refusal.body
+    cluster.apply_command({"type": "client.revoke", "name": "vm3"})
+    command = {"type": "feature.require", "feature": "client_assignment"}
+    wait_until(lambda: cluster.resolve_command(command).status == 200, "the feature after the revocation")
 
 
-def test_rack_relay_refuses_a_daemon_whose_missing_feature_its_upstream_would_ignore(cluster):
+def test_rack_relay_refuses_a_daemon_whose_boot_its_upstream_would_drop(cluster):
     daemon = create_daemon(cluster, 0, rack="rack0")
     relay = start_relay(cluster, "a0", rack="rack0")
     with contextlib.closing(send_hello(cluster, relay.port, daemon, features=3)) as connection:

@@ -17,6 +17,7 @@ from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.relay_connection import Credentials, get_public_key
+from harness.reporting_fleet import ALL_FEATURES
 from harness.scripted_replica import get_message_type
 from harness.signed_hello import SignedConnection, send_relay_hello
 from harness.subscribers import boot_daemon, create_daemon, encode_public_key, grant_client, send_hello
@@ -46,8 +47,8 @@ def enroll_agent(cluster, host, public_key):
     cluster.apply_command({"type": "agent.add", "host": host, "public_key": public_key}, token=token)
 
 
-def connect_as_agent(cluster, **hello_fields):
-    connection = SignedConnection(cluster, cluster.members[0].subscriber_port)
+def connect_as_agent(cluster, relay=None, **hello_fields):
+    connection = SignedConnection(cluster, relay.port if relay else cluster.members[0].subscriber_port)
     connection.send_request(signed_hello=connection.sign_hello(AGENT_KEY, agent_host="storage", **hello_fields))
     return contextlib.closing(connection)
 
@@ -110,14 +111,19 @@ def test_agent_of_an_enroller_shuts_down_a_daemon_only_with_its_proof(cluster, i
         wait_until(lambda: member.get("/v1/daemons/0").json["item"].get("down_reason") == "shutdown", "the shutdown")
 
 
-def test_proof_is_verified_when_the_map_gains_the_daemon(cluster):
+@pytest.mark.parametrize("has_standalone_relay", [False, True])
+def test_proof_is_verified_when_the_map_gains_the_daemon(cluster, has_standalone_relay):
     daemon = Credentials(os.urandom(32), daemon_id=0)
     enroll_agent(cluster, "storage", AGENT_PUBLIC_KEY)
+    relay = cluster.add_relay("edge") if has_standalone_relay else None
+    if relay:
+        relay.start()
+        wait_until(lambda: "map_received" in relay.log_file.read_text(), "the relay's map")
     sessions = [
         make_session(daemon) | {"proof": make_proof(daemon.private_key, daemon.instance_id)},
         make_session(daemon) | {"id": 2, "instance_id": "forged", "proof": make_proof(AGENT_KEY, "forged")},
     ]
-    with connect_as_agent(cluster, sends_session_proofs=True) as agent:
+    with connect_as_agent(cluster, relay, sends_session_proofs=True) as agent:
         agent.wait_for_event("heartbeat")
         agent.send_request(report={"attached": sessions})
         agent.request_confirmation()
@@ -175,8 +181,8 @@ def test_rollback_is_rejected_while_an_agent_needs_proofs(create_cluster):
 
 
 @pytest.mark.parametrize("is_relay", [True, False], ids=["rack_relay", "enrolled_agent"])
-def test_restricted_node_cannot_block_a_required_feature(cluster, is_relay):
-    """Its hello, its sessions and its daemon's boot all declare no feature."""
+def test_restricted_node_blocks_a_required_feature_only_without_force(cluster, is_relay):
+    """Its hello, its sessions and its daemon's first boot notice all declare no feature."""
     daemon = create_daemon(cluster, 0, host="storage", rack="rack0")
     enroll_agent(cluster, "storage", AGENT_PUBLIC_KEY)
     grant_client(cluster, "vm")
@@ -188,14 +194,19 @@ def test_restricted_node_cannot_block_a_required_feature(cluster, is_relay):
     with connect_as_relay(relay, "a0") if is_relay else connect_as_agent(cluster, sends_session_proofs=True) as node:
         if not is_relay:
             node.wait_for_event("heartbeat")
-        node.send_request(report={"attached": sessions})
+        forged_boot = {"addresses": ["192.0.2.1:6800"]}
+        node.send_request(report={"attached": sessions, "notices": [{"id": 1, "notice": {"boot": forged_boot}}]})
+        assert not is_reached_within(lambda: is_daemon_up(cluster), 1)
+        boot = forged_boot | {"features": ALL_FEATURES}
 
         def is_up_after_notice():
-            node.send_request(report={"notices": [{"id": 1, "notice": {"boot": {"addresses": ["192.0.2.1:6800"]}}}]})
+            node.send_request(report={"notices": [{"id": 1, "notice": {"boot": boot}}]})
             return is_daemon_up(cluster)
 
         wait_until(is_up_after_notice, "the boot")
-        cluster.apply_command({"type": "feature.require", "feature": "acting_sets"})
+        command = {"type": "feature.require", "feature": "acting_sets"}
+        assert b"lacks the feature" in cluster.resolve_command(command).body
+        cluster.apply_command(command | {"force": True})
 
 
 def test_request_rate_limit_of_a_rack_relay_covers_all_of_its_connections(cluster):

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/daemon_delays.h"
+
 namespace clustermap::feed {
 namespace {
 
@@ -35,21 +37,30 @@ void DeliveryMonitor::remove_downstream(Downstream& downstream) {
   if (downstream.phase != Downstream::Phase::kAdmitted) downstream.probe_hook.unlink();
 }
 
-void DeliveryMonitor::record_epoch(EpochNumber epoch, TimePoint now) {
-  if (!receipt_times_.empty() && receipt_times_.back().first >= epoch) receipt_times_.clear();
-  receipt_times_.emplace_back(epoch, now);
-  if (receipt_times_.size() > kMaxReceiptTimeCount) receipt_times_.pop_front();
+void DeliveryMonitor::record_epoch(EpochNumber epoch, TimePoint now, size_t delta_bytes) {
+  if (!receipts_.empty() && receipts_.back().epoch >= epoch) receipts_.clear();
+  receipts_.push_back({epoch, now, received_bytes_});
+  received_bytes_ += delta_bytes;
+  if (receipts_.size() > kMaxReceiptTimeCount) receipts_.pop_front();
+}
+
+const DeliveryMonitor::Receipt* DeliveryMonitor::find_receipt(EpochNumber epoch) const {
+  if (receipts_.empty() || epoch > receipts_.back().epoch) return nullptr;
+  // Most downstreams lack only the newest few epochs.
+  const auto newer_count =
+      static_cast<ptrdiff_t>(std::min<uint64_t>(receipts_.back().epoch - epoch + 1, receipts_.size()));
+  return &*std::ranges::lower_bound(receipts_.end() - newer_count, receipts_.end(), epoch, {}, &Receipt::epoch);
+}
+
+uint64_t DeliveryMonitor::count_bytes_through(EpochNumber epoch) const {
+  const Receipt* next = find_receipt(epoch + 1);
+  return next != nullptr ? next->start_offset : received_bytes_;
 }
 
 // An epoch is not late for the time before the downstream asked for it. Returns TimePoint::max() for a future epoch.
 TimePoint DeliveryMonitor::get_receipt_time(const Downstream& downstream, EpochNumber epoch) const {
-  if (receipt_times_.empty() || epoch > receipt_times_.back().first) return TimePoint::max();
-  // Most downstreams lack only the newest few epochs.
-  const auto newer_count =
-      static_cast<ptrdiff_t>(std::min<uint64_t>(receipt_times_.back().first - epoch + 1, receipt_times_.size()));
-  const auto entry = std::ranges::lower_bound(receipt_times_.end() - newer_count, receipt_times_.end(), epoch, {},
-                                              &std::pair<EpochNumber, TimePoint>::first);
-  return std::max(entry->second, downstream.cursor_time);
+  const Receipt* receipt = find_receipt(epoch);
+  return receipt != nullptr ? std::max(receipt->time, downstream.cursor_time) : TimePoint::max();
 }
 
 Duration DeliveryMonitor::get_probe_interval(const Downstream& downstream) const {
@@ -90,7 +101,13 @@ void DeliveryMonitor::handle_report(Downstream& downstream, EpochNumber epoch, T
   if (!downstream.probe_hook.is_linked()) return;
   downstream.probe_hook.unlink();
   DeliveryState& state = downstream.delivery;
-  state.reported_epoch = std::min(epoch, downstream.sent_epoch);
+  const EpochNumber previous_epoch = std::exchange(state.reported_epoch, std::min(epoch, downstream.sent_epoch));
+  if (state.reported_epoch > previous_epoch) {
+    const std::chrono::duration<double> elapsed_time =
+        now - std::max(state.answer_time, get_receipt_time(downstream, previous_epoch + 1));
+    const uint64_t byte_count = count_bytes_through(state.reported_epoch) - count_bytes_through(previous_epoch);
+    state.is_below_guaranteed_rate = static_cast<double>(byte_count) < kGuaranteedBytesPerSecond * elapsed_time.count();
+  }
   state.is_failing = epoch < state.probed_epoch;
   if (!state.is_overdue) sample_queueing_delay(downstream, now);
   const Duration delay = now - (state.receipt_times ? state.receipt_times->first : state.probe_time);

@@ -28,11 +28,13 @@ bool is_silent(const Downstream& downstream, TimePoint now) {
 
 uint32_t to_milliseconds(Duration duration) { return static_cast<uint32_t>(std::min<Duration>(duration, 24h) / 1ms); }
 
-// An overloaded downstream answers ever later, whereas a stalled one was prompt until it stopped answering.
+// An overloaded downstream answers ever later, whereas a stalled one was prompt until it stopped answering. One that
+// cannot apply even the guaranteed rate counts as stalled, because no pacing would keep it fresh.
 bool has_answered_late(const DeliveryState& state, TimePoint now) {
   constexpr Duration kMinLateDelay = 40ms;
   constexpr Duration kMaxAnswerAge = 2s;
-  return state.latest_sample.delay >= kMinLateDelay && now < state.answer_time + kMaxAnswerAge;
+  return !state.is_below_guaranteed_rate && state.latest_sample.delay >= kMinLateDelay &&
+         now < state.answer_time + kMaxAnswerAge;
 }
 
 // Returns 0 unless the map has a daemon of `downstream`.

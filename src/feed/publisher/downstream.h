@@ -33,6 +33,9 @@ struct SessionRecord {
   // Set if the session needs a proof, and the map did not place the daemon on `agent_host` when it was reported.
   mutable std::shared_ptr<const pb::SessionProof> unverified_proof{};
   mutable bool has_invalid_proof = false;
+
+  // The upstream verifies no proof, so it must not learn of such a session.
+  bool lacks_proof() const { return unverified_proof || has_invalid_proof; }
 };
 
 // One connection of a publisher. It has a cursor into shared frames instead of a queue of its own.

@@ -334,6 +334,7 @@ void Publisher::run_periodic_checks(TimePoint now) {
   std::erase_if(unverified_ids_, [this](DownstreamId id) { return !context_.downstreams.at(id)->needs_hash_check; });
   update_refusal();
   enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
+  sessions_.verify_deferred_proofs();
   enforce_access(sessions_.list_foreign_downstreams());
   update_own_issuer_key();
   credentials_.renew_credentials(now);
@@ -380,7 +381,7 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   if (!history_.append_delta(delta, state.digests, &newest_records_)) return handle_snapshot();
   newest_records_ = state.records;
   frames_.record_epoch();
-  distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time());
+  distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time(), delta.ByteSizeLong());
   distributor_.start_round();
   for (const pb::Write& write : delta.writes()) {
     if (write.key().starts_with(kRevocationPrefix)) update_refusal();

@@ -39,6 +39,13 @@ SessionRecord* find_daemon(Downstream& forwarder, uint64_t sender_id) {
   return entry != forwarder.sessions.end() && entry->second.identity.is_daemon() ? &entry->second : nullptr;
 }
 
+// Every daemon behind an agent or a rack's relay has kBaselineFeatures. By a boot without one, a rack's relay or an
+// enroller's agent could block that feature for the whole cluster, even against `force`.
+bool is_forged_boot(const RecordReader& records, const SessionRecord& daemon, const pb::DaemonNotice& notice) {
+  if (!notice.has_boot() || (kBaselineFeatures & ~notice.boot().features()) == 0) return false;
+  return !map::find_relay_rack(records, daemon.relay_name).empty() || needs_session_proofs(records, daemon.agent_host);
+}
+
 void encode_identity(const SessionRecord& session, auto& message) {
   if (session.identity.is_daemon()) {
     message.set_daemon_id(session.identity.daemon_id);
@@ -175,7 +182,7 @@ void SessionTable::add_session(Downstream& downstream, uint64_t sender_id, Sessi
   }
   SessionRecord& added = downstream.sessions[sender_id] = std::move(session);
   index_.insert(&added);
-  context_.upstream.report_attachment(added);
+  if (!added.lacks_proof()) context_.upstream.report_attachment(added);
 }
 
 void SessionTable::remove_sessions(Downstream& downstream) {
@@ -187,7 +194,7 @@ void SessionTable::remove_session(Downstream& downstream, uint64_t sender_id) {
   if (entry == downstream.sessions.end()) return;
   if (entry->second.identity.is_daemon()) --downstream.daemon_session_count;
   if (downstream.identity.kind == Kind::kRelay) --relay_session_counts_[downstream.identity.name];
-  context_.upstream.report_detachment(entry->second);
+  if (!entry->second.lacks_proof()) context_.upstream.report_detachment(entry->second);
   index_.erase(&entry->second);
   downstream.sessions.erase(entry);
 }
@@ -211,17 +218,14 @@ void SessionTable::recheck_held_epochs(EpochNumber epoch) {
 
 void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) {
   // No daemon can send a larger notice, and the next relay would close the connection for a report that is too large.
-  if (!is_authorized(daemon) || notice.ByteSizeLong() > kMaxSubscriberRequestBytes) {
+  if (!is_authorized(daemon) || notice.ByteSizeLong() > kMaxSubscriberRequestBytes ||
+      is_forged_boot(context_.get_records(), daemon, notice)) {
     ++context_.counters.refused_notice_count;
   } else if (!notice_limiter_.try_admit_notice(daemon.identity.daemon_id, notice, context_.host.get_time())) {
     ++context_.counters.dropped_notice_count;
   } else {
     ++context_.counters.forwarded_notice_count;
-    if (!notice.has_boot()) return context_.upstream.forward_notice(daemon, notice);
-    pb::DaemonNotice boot_notice = notice;
-    boot_notice.mutable_boot()->set_features(notice.boot().features() |
-                                             get_implied_features(daemon.relay_name, daemon.agent_host));
-    context_.upstream.forward_notice(daemon, boot_notice);
+    context_.upstream.forward_notice(daemon, notice);
   }
 }
 
@@ -237,8 +241,15 @@ bool SessionTable::is_authorized(const SessionRecord& session) const {
   if (const auto proof = std::exchange(session.unverified_proof, nullptr)) {
     session.has_invalid_proof =
         !is_valid_session_proof(*proof, session.identity, session.downstream->identity.public_key);
+    if (!session.has_invalid_proof) context_.upstream.report_attachment(session);
   }
   return !session.has_invalid_proof;
+}
+
+void SessionTable::verify_deferred_proofs() {
+  visit_daemons([this](const SessionRecord& daemon) {
+    if (daemon.unverified_proof) std::ignore = is_authorized(daemon);
+  });
 }
 
 std::vector<Downstream*> SessionTable::list_foreign_downstreams() const {
@@ -268,19 +279,13 @@ SessionTable::Index::const_iterator SessionTable::find_first(Identity identity) 
 }
 
 void SessionTable::visit_sessions(const std::function<void(const SessionRecord&)>& visitor) const {
-  for (const SessionRecord* session : index_) visitor(*session);
+  for (const SessionRecord* session : index_) {
+    if (!session->lacks_proof()) visitor(*session);
+  }
 }
 
 void SessionTable::visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const {
   for (auto entry = find_first({.kind = Kind::kDaemon}); entry != index_.end(); ++entry) visitor(**entry);
-}
-
-// Neither a rack's relay nor an enroller's agent may block a feature for the whole cluster.
-FeatureMask SessionTable::get_implied_features(std::string_view relay_name, std::string_view agent_host) const {
-  const RecordReader& records = context_.get_records();
-  const bool is_restricted =
-      !map::find_relay_rack(records, relay_name).empty() || needs_session_proofs(records, agent_host);
-  return is_restricted ? kBaselineFeatures : 0;
 }
 
 std::string SessionTable::describe_feature_gap(FeatureMask features) const {
@@ -291,20 +296,14 @@ std::string SessionTable::describe_feature_gap(FeatureMask features) const {
   };
   for (const SessionRecord* session : index_) {
     if ((features & ~session->identity.features) == 0 || !is_authorized(*session)) continue;
-    if ((features & ~session->identity.features & ~get_implied_features(session->relay_name, session->agent_host)) == 0)
-      continue;
     // An agent or a rack's relay may invent a session, or keep one whose credential has been withdrawn.
     if (!context_.get_records().find_record(make_identity_key(session->identity))) continue;
     const std::string& relay_name = session->relay_name;
     return (relay_name.empty() ? "" : fmt::format("behind relay {}, ", relay_name)) + describe_gap(session->identity);
   }
   for (const auto& [id, downstream] : context_.downstreams) {
-    const Identity& identity = downstream->identity;
-    const FeatureMask missing_features = features & ~identity.features;
-    if (missing_features == 0 || downstream->phase != Downstream::Phase::kAdmitted) continue;
-    const FeatureMask implied_features = get_implied_features(identity.kind == Kind::kRelay ? identity.name : "",
-                                                              identity.kind == Kind::kAgent ? identity.name : "");
-    if ((missing_features & ~implied_features) != 0) return describe_gap(identity);
+    const bool has_gap = (features & ~downstream->identity.features) != 0;
+    if (has_gap && downstream->phase == Downstream::Phase::kAdmitted) return describe_gap(downstream->identity);
   }
   return "";
 }

@@ -25,8 +25,11 @@ class SessionTable {
   void recheck_held_epochs(EpochNumber epoch);
   // Drops a notice above the daemon's rate limit, or one that its agent or relay may not send.
   void forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice);
+  // Call it periodically, so that the upstream also learns of a session that sends nothing.
+  void verify_deferred_proofs();
 
-  // `visitor` must not change the table. The first includes sessions that the agent may not speak for.
+  // `visitor` must not change the table. Both include sessions that the agent may not speak for, but the first omits
+  // those that lack a proof.
   void visit_sessions(const std::function<void(const SessionRecord&)>& visitor) const;
   void visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const;
   // The downstreams that lead to the daemon, if it can be asked for a beacon.
@@ -51,9 +54,8 @@ class SessionTable {
   void add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session);
   void remove_session(Downstream& downstream, uint64_t sender_id);
   Status check_proof(const Identity& agent, const pb::SessionProof& proof, SessionRecord& session) const;
+  // Verifies a deferred proof once the map permits that, and reports the session upstream if it is valid.
   bool is_authorized(const SessionRecord& session) const;
-  // The features that count as declared by whoever is, or is reported by, that relay or agent. Either may be empty.
-  FeatureMask get_implied_features(std::string_view relay_name, std::string_view agent_host) const;
   Index::const_iterator find_first(Identity identity) const;
 
   PublisherContext& context_;

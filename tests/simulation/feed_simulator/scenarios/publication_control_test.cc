@@ -157,6 +157,12 @@ TEST_F(PublicationControlTest, OneLargeBatchAtATimePrecedesAFence) {
   EXPECT_LT(run_load(8s, 1000).max_lag, 1s);
 }
 
+TEST_F(PublicationControlTest, IgnoresTheWorstRackAndAStalledHost) {
+  start_fleet(100'000);
+  for (size_t index = 0; index <= kRackSize; ++index) set_capacity(index, 100);
+  EXPECT_GT(run_load(2s, 20).bulk_rate, 8500);
+}
+
 TEST_F(PublicationControlTest, IgnoresAStalledRackAndAStalledHost) {
   start_fleet(100'000);
   for (size_t index = 0; index <= kRackSize; ++index) set_capacity(index, 1);
@@ -193,6 +199,13 @@ TEST_F(PublicationControlTest, KeepsASlowRackFreshIfItsDaemonsShareHosts) {
 TEST_F(PublicationControlTest, ARackThatNeverCatchesUpLeavesBulkWritersAFloor) {
   start_fleet(100'000);
   for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 100);
+  run_load(4s, 20);
+  EXPECT_GT(run_load(4s, 20).bulk_rate, 500);
+}
+
+TEST_F(PublicationControlTest, ARackJustAboveTheGuaranteedRateLeavesBulkWritersAFloor) {
+  start_fleet(100'000);
+  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 500);
   run_load(4s, 20);
   EXPECT_GT(run_load(4s, 20).bulk_rate, 500);
 }
