@@ -149,6 +149,7 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
     if (is_feeding && !link.is_admitted()) handle_rack_relays(event.rack_relays(), now);
     return {};
   }
+  if (event.has_agent_admission()) admission_events_[link.get_id()] = event;
   if (event.has_agent_admission() || event.has_revocations()) {
     effects_.emplace_back(effect::DeliverEvent{std::move(event)});
     return {};

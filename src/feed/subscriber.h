@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "feed/attempt_schedule.h"
@@ -145,6 +146,7 @@ class Subscriber {
   EpochVerifier::ChunkVerifier verify_chunk_;      // During a snapshot.
   // The numbers and hashes of the latest epochs whose successors came from the mirror.
   std::vector<std::pair<EpochNumber, std::string>> overtaken_epochs_;
+  std::map<LinkId, pb::RelayEvent> admission_events_;  // The latest `agent_admission` of each open link.
   HistoryQuerySet unsent_queries_;
   HistoryQuerySet requested_queries_;
   std::unique_ptr<DaemonNotices> notices_;

@@ -213,7 +213,11 @@ void Subscriber::fail_link(SubscriberLink& link, const Error& cause, TimePoint n
 }
 
 void Subscriber::close_link(LinkPtr& link) {
-  if (link) effects_.emplace_back(effect::CloseLink{link->get_id()});
+  if (!link) return;
+  effects_.emplace_back(effect::CloseLink{link->get_id()});
+  // An agent uses the latest credential, whose issuer may have been revoked if its link closes.
+  if (admission_events_.erase(link->get_id()) > 0 && !admission_events_.empty())
+    effects_.emplace_back(effect::DeliverEvent{admission_events_.begin()->second});
   link.reset();
 }
 

@@ -62,6 +62,25 @@ def test_agent_gets_a_credential_of_the_renewed_certificate(cluster, host, tmp_p
     host.start_reader(client_name="vm", config_file=config_file).wait_until_attached()
 
 
+def test_agent_returns_to_the_credential_of_its_feed_when_its_standby_is_removed(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=2)
+
+    def find_standby_member():
+        metric = "relay_standby_connections"
+        return next((member for member in cluster.members if cluster.sum_metric(metric, [member])), None)
+
+    with Host(cluster, "host") as host:
+        host.attach_client("vm")
+        standby_member = wait_until(find_standby_member, "the standby's admission")
+        (feeding_member,) = set(cluster.members) - {standby_member}
+        key_hashes = {item["id"]: item["key_sha256"] for item in standby_member.get_status()["members"]}
+        # A subscriber without a map knows of the removal only from this file.
+        config_file = copy_client_files(cluster, tmp_path / "denying")
+        (tmp_path / "denying/denied_keys.txt").write_text(key_hashes[standby_member.id] + "\n")
+        assert feeding_member.send_request("DELETE", f"/v1/members/{standby_member.id}", {"force": True}).status == 200
+        host.start_reader(client_name="vm", config_file=config_file).wait_until_attached()
+
+
 def test_status_and_health_say_why_a_subscriber_is_not_attached(cluster, host):
     def find_warning():
         warnings = cluster.members[0].get("/v1/health").json["warnings"]
