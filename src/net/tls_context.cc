@@ -80,6 +80,23 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
   return context;
 }
 
+// Open connections outlive a reload, so a certificate that the peers refuse would otherwise go unnoticed.
+void verify_own_certificate(SSL_CTX* context, const TlsFiles& files) {
+  if (files.identity_file.empty()) return;
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(check_allocation(X509_STORE_CTX_new()),
+                                                                                 X509_STORE_CTX_free);
+  check_loaded(
+      X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context), chain),
+      "certificate", files.identity_file);
+  if (X509_verify_cert(verifier.get()) == 1) return;
+  ERR_clear_error();
+  throw std::runtime_error(fmt::format("the certificate in {} does not verify against {}: {}",
+                                       files.identity_file.string(), files.ca_file.string(),
+                                       X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+}
+
 }  // namespace
 
 TlsContext::TlsContext(TlsFiles files, Mode mode)
@@ -99,7 +116,9 @@ void TlsContext::reload_files() {
   if (!reload_error_.empty() && is_logging_enabled) spdlog::warn("denied_keys_reload_failed error={}", reload_error_);
   try {
     if (std::string contents = read_contents(files_); contents != loaded_contents_) {
-      context_ = load_context(files_, mode_);
+      std::shared_ptr<SSL_CTX> context = load_context(files_, mode_);
+      verify_own_certificate(context.get(), files_);
+      context_ = std::move(context);
       own_identity_ = get_identity(SSL_CTX_get0_certificate(context_.get()));
       loaded_contents_ = std::move(contents);
       loaded_ca_contents_.clear();

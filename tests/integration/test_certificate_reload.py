@@ -54,3 +54,15 @@ def test_truncated_identity_file_is_reported_and_does_not_keep_a_ca_trusted(crea
     identity_file.write_bytes(identity)
     ca_file.write_bytes(authority)
     wait_until(lambda: not list_reload_messages(member) and not is_certificate_refused(), "the reload")
+
+
+def test_member_keeps_its_certificate_if_its_ca_did_not_issue_the_new_one(create_cluster):
+    (member,) = create_cluster(member_count=1).members
+    identity = (member.directory / "identity.pem").read_text()
+    ports = (member.port, member.https_port, member.subscriber_port)
+    wait_until(lambda: all(ssl.get_server_certificate(("127.0.0.1", port)) for port in ports), "the start of each role")
+    (create_cluster(start=False).members[0].directory / "identity.pem").replace(member.directory / "identity.pem")
+    (message,) = wait_until(lambda: list_reload_messages(member), "the warning")
+    assert "does not verify against" in message
+    for port in ports:
+        assert ssl.get_server_certificate(("127.0.0.1", port)) in identity
