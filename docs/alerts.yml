@@ -27,7 +27,8 @@ groups:
           summary: "PGs serve no writes ({{ $labels.code }}); see `clustermapctl usage`."
       - alert: ClustermapRackDown
         expr: >
-          max by (rack) (clustermap_daemons{state="down_in"}) > max by (rack) (clustermap_daemons{state="up_in"})
+          max by (rack) (clustermap_daemons{state="down_in"} > ignoring (state) clustermap_daemons{state="up_in"}
+            unless on (instance) clustermap_quorum == 0)
         for: 1m
         labels: {severity: critical}
         annotations:

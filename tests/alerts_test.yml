@@ -34,6 +34,23 @@ tests:
           - exp_labels: {severity: critical, rack: r1}
             exp_annotations: {summary: Most daemons of rack r1 are down.}
 
+  - name: A stale member neither suppresses nor causes the alert for a failed rack
+    interval: 1m
+    input_series:
+      - {series: 'clustermap_daemons{instance="current",rack="r1",state="down_in"}', values: 200x5}
+      - {series: 'clustermap_daemons{instance="current",rack="r1",state="up_in"}', values: 0x5}
+      - {series: 'clustermap_daemons{instance="stale",rack="r1",state="down_in"}', values: 0x5}
+      - {series: 'clustermap_daemons{instance="stale",rack="r1",state="up_in"}', values: 200x5}
+      - {series: 'clustermap_daemons{instance="stale",rack="recovered",state="down_in"}', values: 200x5}
+      - {series: 'clustermap_daemons{instance="stale",rack="recovered",state="up_in"}', values: 0x5}
+      - {series: 'clustermap_quorum{instance="stale"}', values: 0x5}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: ClustermapRackDown
+        exp_alerts:
+          - exp_labels: {severity: critical, rack: r1}
+            exp_annotations: {summary: Most daemons of rack r1 are down.}
+
   - name: A rack in maintenance is no failure
     interval: 1m
     input_series:
