@@ -14,9 +14,14 @@ constexpr std::chrono::seconds kLifetime{4};
 
 // Every member derives the other warnings itself. `no_quorum` describes the answering member.
 constexpr std::string_view kMemberCodes[] = {
-    "catching_up",    "certificate_expiring", "certificate_revoked",      "disk_low",           "disk_suspect",
-    "feed_held",      "history_diverged",     "history_incomplete",       "module_interpreted", "record_quarantined",
-    "relay_outdated", "result_diverged",      "revocations_not_recorded", "slow_disk",          "storage_failed",
+    "catching_up",         "certificate_expiring",
+    "certificate_revoked", "disk_low",
+    "disk_suspect",        "feed_held",
+    "history_diverged",    "history_incomplete",
+    "memory_limit_low",    "module_interpreted",
+    "record_quarantined",  "relay_outdated",
+    "result_diverged",     "revocations_not_recorded",
+    "slow_disk",           "storage_failed",
     "store_damaged",
 };
 

@@ -62,6 +62,17 @@ def test_a_member_restarts_with_a_map_of_an_eighth_of_its_data_limit(cluster):
     assert "RLIMIT_DATA allows this member 512 MiB" in warnings["memory_limit_low"]
 
 
+def test_another_member_shows_a_low_memory_limit(create_cluster):
+    observer, _, member = create_cluster(member_count=3).members
+    member.terminate()
+    member.start(command_prefix=LIMIT_COMMAND)
+
+    def list_limited_member_ids():
+        return [item["member_id"] for item in observer.get_status()["health"] if item["code"] == "memory_limit_low"]
+
+    wait_until(lambda: member.id in list_limited_member_ids(), "the warning memory_limit_low")
+
+
 def test_a_client_needs_address_space_of_a_few_times_its_map(cluster, driver, key_file):
     limit_address_space(driver, 560 * MIB)
     driver.call_method("open_client", config_file=cluster.client_config_file, key_file=key_file, client_name="vm")
