@@ -84,6 +84,7 @@ Services::Services(net::EventLoop& event_loop, const NodeConfig& node_config, st
       epoch_waiters(loop),
       instances(config.file.parent_path() / "instances.table"),
       background(loop),
+      instance_thread(loop),
       planner(loop, {}),
       pool_history(replica),
       history(replica, background),

@@ -44,7 +44,8 @@ struct Services {
   size_t queued_instance_count = 0;
   TokenBucket authentication_log_bucket{1, 10};
   uint64_t unlogged_authentication_count = 0;
-  net::BackgroundThread background;
+  net::BackgroundThread background;  // Must not wait for the disk, because /metrics needs it.
+  net::BackgroundThread instance_thread;
   Planner planner;
   PoolHistory pool_history;
   HistoryReader history;

@@ -9,7 +9,7 @@ from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.power_loss import cut_power, mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, read_replica_status
-from harness.subscribers import grant_client
+from harness.subscribers import expect_event, grant_client, send_hello
 
 pytestmark = requires_root
 SECTOR_BYTES = 512
@@ -147,6 +147,32 @@ def test_rollback_of_the_whole_directory_is_detected(create_cluster, mount_disk,
 
 class EpochRegression(Exception):
     pass
+
+
+def test_metrics_are_served_while_the_instance_table_waits_for_the_disk(create_cluster, mount_disk):
+    cluster = create_cluster(member_count=3, start=False)
+    other, _, member = cluster.members
+    disk = mount_disk(member.directory)
+    cluster.start()
+    credentials = grant_client(cluster, "vm")
+    cluster.wait_for_convergence()
+
+    def is_table_blocked():
+        try:
+            member.get("/v1/instances?client=vm&instance_id=1", timeout_s=1)
+        except TimeoutError:
+            return True
+        return False
+
+    disk.stall_writes()
+    try:
+        with contextlib.closing(send_hello(cluster, other.subscriber_port, credentials)) as connection:
+            expect_event(connection, "heartbeat")
+            wait_until(is_table_blocked, "a blocked write of instances.table")
+            assert member.get("/metrics").status == 200
+    finally:
+        disk.resume_writes()
+        member.kill()
 
 
 @pytest.mark.xfail(strict=True, raises=EpochRegression, reason="relays get an epoch before their member has synced it")

@@ -1,4 +1,4 @@
-// The client instances that this member has heard of. Only the background thread uses the table.
+// The client instances that this member has heard of. Only `instance_thread` uses the table.
 #include <spdlog/spdlog.h>
 
 #include "gateway/routes/routes.h"
@@ -20,7 +20,7 @@ std::string get_name_parameter(Exchange& exchange, const std::string& name) {
 void record_instances(Services& services, pb::InstanceBatch batch) {
   if (services.queued_instance_count > kMaxQueuedInstanceCount) return;
   services.queued_instance_count += batch.instances_size();
-  services.background.run_task(
+  services.instance_thread.run_task(
       [&table = services.instances, batch = std::move(batch)] {
         try {
           for (const auto& instance : batch.instances())
@@ -42,7 +42,7 @@ void handle_get_instance(Services& services, const ExchangePtr& exchange) {
       return Error{ErrorCode::kIoError, error.what()};
     }
   };
-  services.background.run_task(std::move(find_instance), [&services, exchange](const Result<bool>& is_seen) {
+  services.instance_thread.run_task(std::move(find_instance), [&services, exchange](const Result<bool>& is_seen) {
     if (!is_seen) return send_error(*exchange, is_seen.error());
     Json body = describe_state(services.replica.get_state(), exchange->is_stale);
     body["seen"] = *is_seen;
