@@ -14,6 +14,6 @@ restart. It warns with `relay_unreachable` and lists the member among the slowes
 The total instead stays at least what it was at that process's last answer.
 
 **Cost.** One field in each answer to a poll. A subscriber that ends together with its relay counts as not current for 30 s.
-Nothing restarts a hung process.
+The supervisor [restarts a hung process](hung-role-was-not-restarted.md).
 
 **Tests.** The first two of `test_silent_roles.py`.

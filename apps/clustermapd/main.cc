@@ -16,6 +16,7 @@
 #include "local_admin.h"
 #include "logging.h"
 #include "net/child_process.h"
+#include "net/heartbeat.h"
 #include "node.h"
 #include "replica/backup.h"
 #include "restore.h"
@@ -205,6 +206,8 @@ class CommandLine {
     });
     role->group("")->add_option("--canary-socket", canary_socket_);
     role->add_option("--process-count", relay_process_count_);
+    role->add_flag_callback("--send-heartbeats",
+                            [] { net::enable_heartbeats(net::ChildProcess::kInheritedDescriptor); });
     role->add_option("name", name_)
         ->required()
         ->check(CLI::IsMember({"replica", "canary", "gateway", "controller", "relay"}));

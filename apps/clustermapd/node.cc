@@ -113,7 +113,7 @@ void run_node(const NodeConfig& config) {
   const std::vector<std::string> roles = list_roles(config);
   for (const std::string& role : roles) {
     std::vector<std::string>& arguments =
-        children.emplace_back(role).arguments = {"role", role, "--config", config.file};
+        children.emplace_back(role).arguments = {"role", role, "--config", config.file, "--send-heartbeats"};
     if (config.member_id != 0 && (role == "canary" || role == "relay")) {
       arguments.insert(arguments.end(), {"--canary-socket", canary_socket});
     }

@@ -11,6 +11,7 @@
 #include "base/backoff.h"
 #include "net/child_process.h"
 #include "net/connection.h"
+#include "net/heartbeat.h"
 #include "os/files.h"
 #include "service_manager.h"
 
@@ -24,6 +25,7 @@ constexpr Backoff kRestartBackoff{20ms, 2s};
 constexpr auto kStableRunTime = 10s;
 constexpr auto kShutdownTimeout = 5s;
 constexpr auto kRequiredPathInterval = 500ms;
+constexpr int kInitialMissedHeartbeatLimit = 30;
 
 std::string describe_exit(int wait_status) {
   if (WIFSIGNALED(wait_status)) return fmt::format("signal={}", WTERMSIG(wait_status));
@@ -43,6 +45,7 @@ class Supervisor {
     }
     write_restart_counts();
     start_new_children();
+    heartbeat_timer_.start_periodic(net::kHeartbeatInterval, [this] { kill_hung_children(); });
     if (std::getenv("NOTIFY_SOCKET") != nullptr) notify_when_listening(std::move(endpoints));
     loop_.run();
   }
@@ -62,6 +65,19 @@ class Supervisor {
     if (has_waiting_child) start_timer_.start_once(kRequiredPathInterval, [this] { start_new_children(); });
   }
 
+  void kill_hung_children() {
+    for (Child& child : children_) {
+      if (!child.process || child.heartbeats == nullptr) continue;
+      if (child.heartbeats->count_missed_heartbeats() < child.missed_heartbeat_limit) continue;
+      spdlog::error("role_hung role={} timeout_s={}", child.specification.role,
+                    child.missed_heartbeat_limit * net::kHeartbeatInterval / 1s);
+      child.process->send_signal(SIGKILL);
+      child.heartbeats.reset();
+      // A callback that is only slow, and recurs after each start, then completes eventually.
+      child.missed_heartbeat_limit *= 2;
+    }
+  }
+
   void notify_when_listening(std::vector<net::Endpoint> endpoints) {
     std::erase_if(endpoints, net::is_listening);
     if (endpoints.empty()) return notify_service_manager("READY=1");
@@ -74,6 +90,8 @@ class Supervisor {
 
     ChildSpecification specification;
     std::optional<net::ChildProcess> process;
+    std::unique_ptr<net::HeartbeatMonitor> heartbeats;
+    int missed_heartbeat_limit = kInitialMissedHeartbeatLimit;
     net::Timer restart_timer;
     net::Clock::time_point start_time;
     Backoff::Duration restart_delay = kRestartBackoff.initial;
@@ -82,7 +100,8 @@ class Supervisor {
   void start_child(Child& child) {
     child.start_time = net::Clock::now();
     try {
-      child.process.emplace(loop_, child.specification.arguments, -1,
+      child.heartbeats = std::make_unique<net::HeartbeatMonitor>();
+      child.process.emplace(loop_, child.specification.arguments, child.heartbeats->get_child_socket(),
                             [this, &child](int wait_status) { handle_exit(child, describe_exit(wait_status)); });
     } catch (const std::system_error& error) {
       handle_exit(child, fmt::format("error={}", error.what()));
@@ -129,6 +148,7 @@ class Supervisor {
   net::Timer shutdown_timer_{loop_};
   net::Timer readiness_timer_{loop_};
   net::Timer start_timer_{loop_};
+  net::Timer heartbeat_timer_{loop_};
   std::list<Child> children_;
   std::map<std::string, uint64_t> restart_counts_;
 };

@@ -15,6 +15,7 @@ struct ChildSpecification {
 };
 
 // Runs each child, and restarts it with capped backoff whenever it exits, until SIGINT or SIGTERM.
+// Kills a child that has passed its inherited descriptor to net::enable_heartbeats() when its heartbeats stop.
 // Keeps the number of restarts by role in `restart_counts_file`, unless that is empty.
 // Notifies the service manager once all of `endpoints` accept connections.
 void supervise_children(const std::vector<ChildSpecification>& specifications,

@@ -1,5 +1,7 @@
 #include "gateway/feature_check.h"
 
+#include <fmt/format.h>
+
 namespace clustermap::gateway {
 namespace {
 
@@ -8,11 +10,12 @@ using GapHandler = std::function<void(Result<std::string>)>;
 
 class FeatureCollector final : public RelayQueries::Collector {
  public:
-  FeatureCollector(std::set<RelayQueries::ProcessId> processes, GapHandler on_done)
-      : awaited_processes_(std::move(processes)), on_done_(std::move(on_done)) {}
+  FeatureCollector(const RelayQueries& relays, GapHandler on_done)
+      : relays_(relays), awaited_processes_(relays.get_processes()), on_done_(std::move(on_done)) {}
 
   bool add_answer(const RelayQueries::ProcessId& process_id, const pb::RelayAnswer& answer) override {
     awaited_processes_.erase(process_id);
+    if (answered_processes_.insert(process_id).second) counter_.add_answer(process_id.first, answer);
     if (answer.feature_gap().empty()) return false;
     on_done_(answer.feature_gap());
     return true;
@@ -20,15 +23,23 @@ class FeatureCollector final : public RelayQueries::Collector {
 
   // The minimum wait is for a relay process that started after the last poll.
   bool check_completion(net::Clock::duration elapsed_time) override {
-    if (elapsed_time < 75ms || (!awaited_processes_.empty() && elapsed_time < 3s)) return false;
-    on_done_(awaited_processes_.empty()
+    std::set<MemberId> silent_member_ids = relays_.list_feeding_members();
+    std::erase_if(silent_member_ids, [this](MemberId member_id) { return counter_.has_all_answers(member_id); });
+    for (const auto& [member_id, connection_id] : awaited_processes_) silent_member_ids.insert(member_id);
+    if (elapsed_time < 75ms || (!silent_member_ids.empty() && elapsed_time < 3s)) return false;
+    on_done_(silent_member_ids.empty()
                  ? Result<std::string>()
-                 : Error{ErrorCode::kUnavailable, "a relay did not list its subscribers' features within 3 s"});
+                 : Error{ErrorCode::kUnavailable,
+                         fmt::format("a relay process of member {} did not list its subscribers' features within 3 s",
+                                     uint32_t{*silent_member_ids.begin()})});
     return true;
   }
 
  private:
+  const RelayQueries& relays_;
   std::set<RelayQueries::ProcessId> awaited_processes_;
+  std::set<RelayQueries::ProcessId> answered_processes_;
+  RelayProcessCounter counter_;
   GapHandler on_done_;
 };
 
@@ -38,8 +49,7 @@ void find_feature_gap(RelayQueries& relays, const std::string& principal, Featur
                       const GapHandler& on_done) {
   pb::RelayQuery query;
   query.set_required_features(features);
-  const Status status =
-      relays.start_query(principal, query, std::make_unique<FeatureCollector>(relays.get_processes(), on_done));
+  const Status status = relays.start_query(principal, query, std::make_unique<FeatureCollector>(relays, on_done));
   if (!status) on_done(status.error());
 }
 

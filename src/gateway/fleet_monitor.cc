@@ -60,24 +60,37 @@ void RelayProcessCounter::add_answer(MemberId member_id, const pb::RelayAnswer& 
   Counts& counts = counts_[member_id];
   ++counts.answer_count;
   counts.expected_count = std::max(counts.expected_count, answer.member_process_count());
+  if (answer.is_stale()) ++counts.stale_count;
+}
+
+bool RelayProcessCounter::has_all_answers(MemberId member_id) const {
+  const auto entry = counts_.find(member_id);
+  return entry != counts_.end() && entry->second.answer_count >= entry->second.expected_count;
 }
 
 std::set<MemberId> RelayProcessCounter::list_silent_members(const pb::ReplicaStatus& status) const {
   std::set<MemberId> member_ids;
   for (const pb::ReplicaStatus::Member& member : status.members()) {
-    if (!is_voting(member)) continue;
+    if (is_voting(member) && !has_all_answers(member.id())) member_ids.insert(member.id());
+  }
+  return member_ids;
+}
+
+std::set<MemberId> RelayProcessCounter::list_stale_members(const pb::ReplicaStatus& status) const {
+  std::set<MemberId> member_ids;
+  for (const pb::ReplicaStatus::Member& member : status.members()) {
     const auto entry = counts_.find(member.id());
-    if (entry == counts_.end() || entry->second.answer_count < entry->second.expected_count)
-      member_ids.insert(member.id());
+    if (is_voting(member) && entry != counts_.end() && entry->second.stale_count > 0) member_ids.insert(member.id());
   }
   return member_ids;
 }
 
 bool FleetMonitor::update_warnings(const RecordReader& records, Answers answers,
-                                   const std::set<MemberId>& silent_member_ids) {
+                                   const std::set<MemberId>& silent_member_ids,
+                                   const std::set<MemberId>& stale_member_ids) {
   ++poll_count_;
   check_relays(records, answers);
-  check_members(silent_member_ids);
+  check_members(silent_member_ids, stale_member_ids);
   check_attachments(answers);
   if (awaits_agent_lists_) check_agents(records, answers);
   // `agent_hash_sum` would be shorter than the lists, but the relay of one rack can give it any value.
@@ -120,13 +133,22 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
   });
 }
 
-void FleetMonitor::check_members(const std::set<MemberId>& silent_member_ids) {
+void FleetMonitor::check_members(const std::set<MemberId>& silent_member_ids,
+                                 const std::set<MemberId>& stale_member_ids) {
   const FailurePolls previous_failures = std::exchange(member_failures_, {});
   for (const uint32_t member_id : silent_member_ids) {
     if (!record_failure(member_id, previous_failures, member_failures_)) continue;
     relay_warnings_.push_back(
         make_warning("relay_unreachable", fmt::format("a relay process of member {} is silent", member_id),
                      "read that member's log and restart it; until then, the process feeds no subscriber"));
+    relay_warnings_.back().set_member_id(member_id);
+  }
+  for (const uint32_t member_id : stale_member_ids) {
+    if (!record_failure(member_id, previous_failures, member_failures_)) continue;
+    relay_warnings_.push_back(
+        make_warning("relay_stale", fmt::format("a relay process of member {} is stale", member_id),
+                     "unless another warning names the cause, read that member's log and restart it"));
+    relay_warnings_.back().set_member_id(member_id);
   }
 }
 

@@ -12,18 +12,21 @@
 
 namespace clustermap::gateway {
 
-// Finds the members of which a relay process has not answered a metrics query.
+// Finds the members of which a relay process has not answered a query.
 class RelayProcessCounter {
  public:
   // Call once for each process.
   void add_answer(MemberId member_id, const pb::RelayAnswer& answer);
-  // Omits the members that are unreachable or do not vote, which have their own warnings.
+  bool has_all_answers(MemberId member_id) const;
+  // These omit the members that are unreachable or do not vote, which have their own warnings.
   std::set<MemberId> list_silent_members(const pb::ReplicaStatus& status) const;
+  std::set<MemberId> list_stale_members(const pb::ReplicaStatus& status) const;
 
  private:
   struct Counts {
     uint32_t answer_count = 0;
     uint32_t expected_count = 1;
+    uint32_t stale_count = 0;
   };
 
   std::map<MemberId, Counts> counts_;
@@ -36,7 +39,8 @@ class FleetMonitor {
 
   // Call it before each metrics poll, once per second, with the latest answer of each process. Returns whether that
   // poll must set `lists_agents`.
-  bool update_warnings(const RecordReader& records, Answers answers, const std::set<MemberId>& silent_member_ids = {});
+  bool update_warnings(const RecordReader& records, Answers answers, const std::set<MemberId>& silent_member_ids = {},
+                       const std::set<MemberId>& stale_member_ids = {});
   // Whether a relay of the map was absent or stale in the latest poll.
   bool has_relay_failure() const { return !relay_failures_.empty(); }
   const std::vector<Warning>& get_relay_warnings() const { return relay_warnings_; }
@@ -48,7 +52,7 @@ class FleetMonitor {
   using FailurePolls = std::unordered_map<uint64_t, uint64_t>;
 
   void check_relays(const RecordReader& records, Answers answers);
-  void check_members(const std::set<MemberId>& silent_member_ids);
+  void check_members(const std::set<MemberId>& silent_member_ids, const std::set<MemberId>& stale_member_ids);
   void check_agents(const RecordReader& records, Answers answers);
   void check_attachments(Answers answers);
   // Copies the entry of `name_hash` from `previous` to `current`, or starts one. Returns whether it is old enough.

@@ -15,6 +15,8 @@ constexpr size_t kMaxQueryCount = 128;
 constexpr ptrdiff_t kMaxPrincipalQueryCount = 64;
 // A principal may have this many beyond kMaxQueryCount, so that several others together cannot stop its barriers.
 constexpr ptrdiff_t kReservedQueryCount = 2;
+// A subscriber leaves a silent relay process and connects to another within fewer polls.
+constexpr uint64_t kFailoverPollCount = 8;
 
 RelayQueries::RelayQueries(net::EventLoop& loop, ReplicaClient& replica)
     : loop_(loop), replica_(replica), poll_timer_(loop) {
@@ -59,6 +61,15 @@ std::set<RelayQueries::ProcessId> RelayQueries::get_processes() const {
   std::set<ProcessId> ids;
   for (const auto& [id, process] : processes_) ids.insert(id);
   return ids;
+}
+
+std::set<MemberId> RelayQueries::list_feeding_members() const {
+  std::set<MemberId> member_ids;
+  for (const pb::ReplicaStatus::Member& member : replica_.get_status().members()) {
+    const auto entry = silent_poll_counts_.find(member.id());
+    if (entry == silent_poll_counts_.end() || entry->second < kFailoverPollCount) member_ids.insert(member.id());
+  }
+  return member_ids;
 }
 
 std::map<std::string, double> RelayQueries::get_metrics(MemberId member_id) const {
@@ -144,12 +155,18 @@ void RelayQueries::poll_metrics() {
       answers.push_back(&process.metrics_answer);
       counter.add_answer(id.first, process.metrics_answer);
     }
+    for (const pb::ReplicaStatus::Member& member : replica_.get_status().members()) {
+      uint64_t& poll_count = silent_poll_counts_[member.id()];
+      poll_count = counter.has_all_answers(member.id()) ? 0 : poll_count + 1;
+    }
     const std::set<MemberId> silent_member_ids = counter.list_silent_members(replica_.get_status());
     propagation_.set_silent_members(silent_member_ids, net::Clock::now());
-    query.set_lists_agents(fleet_.update_warnings(replica_.get_state().records, answers, silent_member_ids));
+    query.set_lists_agents(fleet_.update_warnings(replica_.get_state().records, answers, silent_member_ids,
+                                                  counter.list_stale_members(replica_.get_status())));
   } else {
     // Every relay and agent is stale without quorum, and needs time to recover afterwards.
     fleet_ = {};
+    silent_poll_counts_.clear();
   }
   send_query(query);
 }

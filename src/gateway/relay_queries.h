@@ -34,6 +34,8 @@ class RelayQueries {
 
   // The processes that answered a recent poll.
   std::set<ProcessId> get_processes() const;
+  // Omits a member whose relay process has been silent for so long that its subscribers have closed their connections.
+  std::set<MemberId> list_feeding_members() const;
   // Summed over the processes that `member_id` feeds. A counter includes those that it has fed, and never falls.
   std::map<std::string, double> get_metrics(MemberId member_id) const;
   const PropagationMonitor& get_propagation() const { return propagation_; }
@@ -76,6 +78,8 @@ class RelayQueries {
   std::map<uint64_t, Query> queries_;
   uint64_t next_query_id_ = 1;  // The metrics poll has id 0.
   std::map<ProcessId, Process> processes_;
+  // By member: the consecutive polls with quorum that one of its processes has not answered.
+  std::map<MemberId, uint64_t> silent_poll_counts_;
   std::map<uint64_t, Counters> process_counters_;
   std::map<MemberId, std::map<std::string, double>> counter_totals_;
   FleetMonitor fleet_;

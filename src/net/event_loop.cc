@@ -9,6 +9,7 @@
 #include <list>
 
 #include "net/connector.h"
+#include "net/heartbeat.h"
 #include "net/pending_writes.h"
 
 namespace clustermap::net {
@@ -45,6 +46,7 @@ EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
 EventLoop::~EventLoop() = default;
 
 void EventLoop::run() {
+  const HeartbeatSender heartbeat_sender(*this);
   state_->io_context.run();
   state_->io_context.restart();
 }

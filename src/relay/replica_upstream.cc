@@ -150,6 +150,7 @@ void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
 pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   pb::RelayAnswer answer;
   answer.set_query_id(query.query_id());
+  answer.set_member_process_count(member_process_count_);
   // A relay that has outlived a restore may hold epochs of the discarded history.
   if (query.has_barrier_epoch() && replica_.is_state_verified()) {
     publisher_.poll_barrier(query.barrier_epoch(), [&](const feed::SessionRecord& daemon) {
@@ -175,7 +176,7 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   }
   static const uint64_t process_nonce = uint64_t{std::random_device()()} << 32 | std::random_device()();
   answer.set_process_nonce(process_nonce);
-  answer.set_member_process_count(member_process_count_);
+  answer.set_is_stale(is_stale());
   answer.mutable_metrics()->insert(metrics.begin(), metrics.end());
   *answer.mutable_fleet_status() = publisher_.collect_fleet_status();
   if (query.lists_agents()) {

@@ -55,8 +55,28 @@ def test_subscriber_of_a_silent_relay_process_is_not_current_until_it_has_moved(
         with pause_process(member, "relay"):
             wait_until(lambda: list_messages(observer, "relay_unreachable"), "the warning")
             assert get_counts() == (0, 1)
+            assert not observer.get("/v1/sessions").json["complete"]
             with contextlib.closing(send_hello(cluster, observer.subscriber_port, client)):
                 wait_until(lambda: get_counts() == (1, 1), "the moved subscriber")
+
+
+def test_feature_check_waits_for_a_silent_relay_process_until_its_subscribers_have_left(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"relay": {"process_count": 1}})
+    observer, member, _ = cluster.members
+
+    def require_feature():
+        answer = observer.send_command({"type": "feature.require", "feature": "acting_sets"}).json
+        return "applied" if answer["status"] == "applied" else answer["error"]["message"]
+
+    def get_check_outcome():
+        outcome = require_feature()
+        return outcome if outcome == "applied" or "features" in outcome else None
+
+    with pause_process(member, "relay"):
+        # The new gateway has never had an answer from the paused process.
+        os.kill(observer.find_process_ids("gateway")[0], signal.SIGKILL)
+        assert f"a relay process of member {member.id}" in wait_until(get_check_outcome, "the end of the check")
+        wait_until(lambda: require_feature() == "applied", "the requirement")
 
 
 def test_finalization_after_a_gateways_restart_is_refused_for_an_outdated_relay(create_cluster):

@@ -3,6 +3,7 @@ import shutil
 import signal
 
 from harness import wait_until
+from harness.clustermapctl import Clustermapctl
 
 
 def test_each_role_restarts_alone(create_cluster):
@@ -40,3 +41,26 @@ def test_relay_process_count_follows_the_cpu_affinity(create_cluster):
     cluster.members[0].start(command_prefix=["taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))])
     cluster.wait_for_leader()
     assert len(cluster.members[0].find_process_ids("relay")) == 1
+
+
+def test_hung_roles_are_restarted_and_a_hung_canary_is_reported(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"relay": {"process_count": 1}})
+    observer = cluster.wait_for_leader()
+    stale_member, hung_member = (member for member in cluster.members if member is not observer)
+    roles = ["replica", "canary", "gateway", "relay", "controller"]
+    ctl = Clustermapctl(cluster)
+    ctl.run_command("member wait")
+    for member, role in [(stale_member, "canary"), *((hung_member, role) for role in roles)]:
+        os.kill(member.find_process_ids(role)[0], signal.SIGSTOP)
+    command = {"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}
+    wait_until(lambda: observer.send_command(command, request_id="pool").status == 200, "an applied command")
+
+    def list_stale_member_ids():
+        return [item["member_id"] for item in observer.get_status()["health"] if item["code"] == "relay_stale"]
+
+    def list_restarted_roles(member):
+        return {role for role, count in member.get_status()["restart_counts"].items() if count}
+
+    assert wait_until(list_stale_member_ids, "the warning relay_stale") == [stale_member.id]
+    ctl.run_command("member wait --wait-timeout 120")
+    assert list(map(list_restarted_roles, [observer, stale_member, hung_member])) == [set(), {"canary"}, set(roles)]

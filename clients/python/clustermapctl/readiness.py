@@ -12,6 +12,7 @@ from clustermapctl.output import print_diagnostic
 _POLL_INTERVAL_S = 0.25
 _REQUEST_TIMEOUT_S = 3
 _VOTING_STATES = {"leader", "follower"}
+_BLOCKING_WARNING_CODES = {"history_incomplete", "relay_stale", "relay_unreachable"}
 # A client reconnects within 3 s, and a member's metrics are up to 1 s old.
 _SETTLING_WINDOW_S = 4
 # Subscribers also start for other reasons, so growth below this fraction per window does not count.
@@ -103,4 +104,12 @@ def _find_unready_cause(invocation: Invocation, member: MemberStatus) -> str | N
         return f"not voting ({state})"
     if not status["quorum"]:
         return "no quorum"
-    return "stale" if status["stale"] else None
+    return "stale" if status["stale"] else _find_blocking_warning(status)
+
+
+def _find_blocking_warning(status: Status) -> str | None:
+    codes = {warning["code"] for warning in status["health"] if warning.get("member_id") == status["member_id"]}
+    # The upgrade that ends a hold of the feed must not wait for the feed.
+    if "feed_held" in codes:
+        codes.discard("relay_stale")
+    return ", ".join(sorted(codes & _BLOCKING_WARNING_CODES)) or None

@@ -13,18 +13,20 @@ class SessionCollector final : public RelayQueries::Collector {
 
   bool add_answer(const RelayQueries::ProcessId& process_id, const pb::RelayAnswer& answer) override {
     awaited_processes_.erase(process_id);
-    answers_.try_emplace(process_id, answer);
+    if (answers_.try_emplace(process_id, answer).second) counter_.add_answer(process_id.first, answer);
     return false;
   }
 
   // The minimum wait is for a relay process that started after the last poll.
   bool check_completion(net::Clock::duration elapsed_time) override {
-    const bool has_all_answers = awaited_processes_.empty() && !answers_.empty();
+    const bool has_all_answers = awaited_processes_.empty() && !answers_.empty() &&
+                                 counter_.list_silent_members(services_.replica.get_status()).empty();
     if (elapsed_time < (has_all_answers ? 15ms : 1000ms)) return false;
     const auto& members = services_.replica.get_status().members();
     Json fields = describe_state(services_.replica.get_state(), exchange_->is_stale);
-    fields["complete"] = has_all_answers && std::all_of(members.begin(), members.end(),
-                                                        [](const auto& member) { return member.reachable(); });
+    fields["complete"] = has_all_answers && std::all_of(members.begin(), members.end(), [this](const auto& member) {
+                           return member.reachable() && counter_.has_all_answers(member.id());
+                         });
     services_.background.run_task(std::bind_front(render_sessions, std::move(fields), std::move(answers_)),
                                   exchange_->send_response);
     return true;
@@ -57,6 +59,7 @@ class SessionCollector final : public RelayQueries::Collector {
   ExchangePtr exchange_;
   std::set<RelayQueries::ProcessId> awaited_processes_;
   Answers answers_;
+  RelayProcessCounter counter_;
 };
 
 }  // namespace
