@@ -61,6 +61,31 @@ def test_refusal_after_an_unanswered_attempt_is_an_unknown_outcome(stopped_clust
     assert f"--request-id {attempts[0][0]}" in result.stderr
 
 
+@pytest.mark.parametrize("command", ["daemon remove --host a --yes", "undo 5 --yes", "maintenance exit --host a"])
+def test_retry_that_fails_in_a_read_has_an_unknown_outcome(stopped_cluster, command):
+    ctl = Clustermapctl(stopped_cluster)
+    with serve_responses(stopped_cluster, lambda *_: NO_QUORUM) as address:
+        arguments = f"{command} --member {address} --timeout 0.2"
+        assert ctl.get_json(f"{arguments} --request-id retried", 6)["status"] == "unknown"
+        ctl.run_command(arguments, 5)
+
+
+def test_cancellation_after_the_rotation_of_its_own_token_names_the_remedy(create_cluster):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    ctl.run_command("token rotate admin --yes --secret-file new.token --request-id rotation")
+    assert "new secret in --token-file" in ctl.run_command("command cancel rotation", 3).stderr
+    assert ctl.get_json("command cancel rotation --token-file new.token")["status"] == "applied"
+
+
+@pytest.mark.parametrize("code", ["history_incomplete", "relay_stale"])
+def test_member_wait_fails_while_a_member_has_a_blocking_warning(stopped_cluster, code):
+    status = {"member_id": 1, "epoch": 1, "quorum": True, "stale": False, "health": [{"code": code, "member_id": 1}]}
+    with serve_responses(stopped_cluster, lambda *_: (200, status)) as address:
+        status["members"] = [{"id": 1, "address": address, "state": "leader"}]
+        result = Clustermapctl(stopped_cluster).run_command(f"member wait --member {address} --wait-timeout 2", 5)
+    assert f"member 1: {code}" in result.stderr
+
+
 def test_client_remembers_an_unknown_outcome_across_calls(stopped_cluster):
     responses = iter([UNKNOWN])
     with serve_responses(stopped_cluster, lambda *_: next(responses, NO_QUORUM)) as address:

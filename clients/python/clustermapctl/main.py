@@ -91,6 +91,15 @@ def _warn_if_stale(document: dict[str, object]) -> None:
 
 
 def _report_error(invocation: Invocation, error: errors.RequestError) -> int:
+    options = vars(invocation.options)
+    request_id = options.get("request_id")
+    is_write = not invocation.operation.route.startswith("GET") and not options.get("dry_run")
+    if request_id and is_write and isinstance(error, errors.UnavailableError):
+        # A read before the write has failed, and an earlier run with `request_id` may take effect.
+        error = errors.UnknownOutcomeError(error.response | {"status": "unknown", "request_id": request_id})
+        invocation.recovery_hint = invocation.recovery_hint or (
+            "an earlier run with this request id may take effect; repeat the command"
+        )
     label, exit_code = _LABELS_AND_EXIT_CODES[type(error)]
     if invocation.options.output == "json":
         output.print_json(error.response)
@@ -105,7 +114,12 @@ def _report_error(invocation: Invocation, error: errors.RequestError) -> int:
     may_have_effect = isinstance(error, (errors.UnknownOutcomeError, errors.BarrierTimeoutError))
     if invocation.recovery_hint and (may_have_effect or invocation.is_partly_applied):
         output.print_diagnostic(invocation.recovery_hint)
-    if error.response.get("status") == "refused" and vars(invocation.options).get("request_id"):
+    if error.response.get("status") == "refused" and request_id:
         output.print_diagnostic("this describes only this run: an earlier run with this request id may take effect")
+    if error.code == "unauthorized" and (request_id or may_have_effect):
+        output.print_diagnostic(
+            "the request may have replaced the token in use: after a rotation, run `command cancel` with the new "
+            "secret in --token-file; after a revocation, run `audit` with another token"
+        )
     _warn_if_stale(error.response)
     return exit_code
