@@ -4,6 +4,7 @@ import os
 import re
 import ssl
 import tomllib
+from pathlib import Path
 from typing import NamedTuple
 
 from clustermap.errors import ConfigError
@@ -38,7 +39,7 @@ def load_config(config_file: FilePath | None = None) -> ClientConfig:
         raise ConfigError(f"cannot access {path}; set --config or CLUSTERMAP_CONFIG to the cluster's client.toml")
     text = read_text(path, "configuration file")
     try:
-        return _parse_config(text, os.path.dirname(path))
+        return _parse_config(text, str(Path(path).absolute().parent))
     except ValueError as error:
         raise ConfigError(f"{path}: {error}") from error
 

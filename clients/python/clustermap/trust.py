@@ -1,5 +1,6 @@
 """Which servers a client trusts: the CA file, and the local deny list beside it."""
 
+import contextlib
 import hashlib
 import os
 import re
@@ -64,21 +65,27 @@ def _read_denied_keys(path: str) -> set[str]:
 
 
 def _get_file_version(path: str) -> tuple[int, int, int] | None:
+    """Returns None if the file does not exist."""
     try:
         status = os.stat(path)
-    except OSError:
+    except FileNotFoundError:
         return None
+    except OSError as error:
+        raise ConfigError(f"cannot access {path}: {error.strerror}") from error
     return status.st_ino, status.st_ctime_ns, status.st_size
 
 
 class Trust:
-    """Reloads both files when they change, and keeps the previous contents if they do not load. Thread-safe."""
+    """Reloads each file when it changes, and keeps its previous contents if it does not load. Thread-safe."""
 
     def __init__(self, config: ClientConfig) -> None:
         self._config = config
         self._denied_keys_file = os.path.join(os.path.dirname(config.ca_file), "denied_keys.txt")
-        self._versions: list[tuple[int, int, int] | None] = []
-        self._load_files()
+        self._ca_version = _get_file_version(config.ca_file)
+        self._context = create_tls_context(config)
+        self._denied_keys_version: tuple[int, int, int] | None = None
+        self._denied_keys: set[str] = set()
+        self._load_denied_keys()
 
     def get_context(self) -> ssl.SSLContext:
         self._reload_files()
@@ -90,15 +97,17 @@ class Trust:
         if self._denied_keys and (key := compute_key_sha256(connection.getpeercert(True) or b"")) in self._denied_keys:
             raise DeniedKeyError(f"the server's key {key} is in {self._denied_keys_file}")
 
-    def _load_files(self) -> None:
-        versions = [_get_file_version(self._denied_keys_file), _get_file_version(self._config.ca_file)]
-        if versions != self._versions:
-            self._denied_keys = _read_denied_keys(self._denied_keys_file) if versions[0] else set()
+    def _load_denied_keys(self) -> None:
+        if (version := _get_file_version(self._denied_keys_file)) != self._denied_keys_version:
+            self._denied_keys = _read_denied_keys(self._denied_keys_file) if version else set()
+            self._denied_keys_version = version
+
+    def _load_context(self) -> None:
+        if (version := _get_file_version(self._config.ca_file)) != self._ca_version:
             self._context = create_tls_context(self._config)
-            self._versions = versions
+            self._ca_version = version
 
     def _reload_files(self) -> None:
-        try:
-            self._load_files()
-        except ConfigError:
-            pass
+        for load_file in (self._load_denied_keys, self._load_context):
+            with contextlib.suppress(ConfigError):
+                load_file()
