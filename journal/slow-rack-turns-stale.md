@@ -30,6 +30,16 @@ required 8,500. That rack turned stale all the same, because the leader admits 3
 measures the bytes of deltas that a connection has applied between two answers, and counts one below that rate as stalled.
 The original workload gets 9,320 changes/s again. Cost: a relay computes each delta's size once more.
 
+## Other capacities
+
+A model that varied the rack's capacity found that the fix depended on it. At 3,000 changes/s the rack was 22 s behind
+after 30 s: its daemons switched to relays that had seen no late answer, so the rate recovered. The leader now counts a rack
+as slow while it lags, for 10 s after its last late answers, and starts that rack's rate at 1,000 changes/s. Eight capacities
+from 1,300 to 9,000 then lag by at most 2.6 s. At 1,100 and below, the backlog of slow start still makes the rack stale, and
+`KeepsARackJustAboveTheFloorFresh` is expected to fail.
+
+Cost: a rack that is slow only briefly reduces bulk writes for a few seconds.
+
 ## Why one slow link stays open
 
 A fresh daemon has every epoch that is 3 s old, and a grant's random key cannot be compressed. A link below the rate of
@@ -40,5 +50,5 @@ For a faster link the leader could follow the slowest host, but that is the bug 
 
 ## Test
 
-`KeepsTheDaemonsOfASlowRackFresh`, the two tests of the floor, and 0.4's unchanged `IgnoresTheWorstRackAndAStalledHost` in
-`publication_control_test.cc`.
+`KeepsTheDaemonsOfASlowRackFresh`, `KeepsASlowRackFreshWhoseDaemonsSwitchTheirRelay`, the two tests of the floor, and 0.4's
+unchanged `IgnoresTheWorstRackAndAStalledHost` in `publication_control_test.cc`.

@@ -18,6 +18,12 @@ constexpr uint64_t kConnectionsPerIgnoredDelay = 20;
 
 uint32_t count_hosts(const Rack& rack) { return rack.connection_count() - rack.duplicate_count(); }
 
+bool is_majority_above(const google::protobuf::RepeatedField<uint32_t>& delays_ms, uint32_t total_count,
+                       uint32_t max_delay_ms) {
+  const auto late_count = std::ranges::count_if(delays_ms, [=](uint32_t delay_ms) { return delay_ms > max_delay_ms; });
+  return late_count > std::max<int64_t>(1, total_count / 2);
+}
+
 void add_delay(Rack& rack, uint32_t delay_ms) {
   if (delay_ms >= kMinListedDelayMs && rack.delays_ms_size() < kMaxDelaysPerRack) rack.add_delays_ms(delay_ms);
 }
@@ -102,16 +108,18 @@ uint32_t DaemonDelaySum::find_limiting_delay_ms() const {
   return delays_ms[ignored_count];
 }
 
-uint32_t DaemonDelaySum::find_slow_rack_delay_ms() const {
-  uint32_t max_delay_ms = 0;
+std::vector<uint64_t> DaemonDelaySum::list_slow_racks(uint32_t max_delay_ms) const {
+  std::vector<uint64_t> hashes;
   for (const auto& [hash, rack] : racks_) {
-    const size_t index = std::max<size_t>(1, count_hosts(rack) / 2);
-    std::vector<uint32_t> delays_ms(rack.answered_delays_ms().begin(), rack.answered_delays_ms().end());
-    if (delays_ms.size() <= index) continue;
-    std::ranges::nth_element(delays_ms, delays_ms.begin() + static_cast<ptrdiff_t>(index), std::greater());
-    max_delay_ms = std::max(max_delay_ms, delays_ms[index]);
+    if (is_majority_above(rack.answered_delays_ms(), count_hosts(rack), max_delay_ms)) hashes.push_back(hash);
   }
-  return max_delay_ms;
+  return hashes;
+}
+
+bool DaemonDelaySum::is_rack_lagging(uint64_t rack_hash, uint32_t max_delay_ms) const {
+  const auto entry = racks_.find(rack_hash);
+  return entry != racks_.end() &&
+         is_majority_above(entry->second.delays_ms(), entry->second.connection_count(), max_delay_ms);
 }
 
 }  // namespace clustermap

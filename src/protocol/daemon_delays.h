@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <map>
+#include <vector>
 
 #include "protocol/delivery.pb.h"
 
@@ -32,9 +33,11 @@ class DaemonDelaySum {
   // The delay that all daemons are within, except those of the worst rack and of a few other hosts. Returns 0 if it is
   // below kMinListedDelayMs.
   uint32_t find_limiting_delay_ms() const;
-  // The longest answered delay of a majority of one rack's hosts, which are at least two. Returns 0 if it is
-  // below kMinAnsweredDelayMs.
-  uint32_t find_slow_rack_delay_ms() const;
+  // The hashes of the racks in which a majority of the hosts, and at least two, have an answered delay above
+  // `max_delay_ms`.
+  std::vector<uint64_t> list_slow_racks(uint32_t max_delay_ms) const;
+  // Whether a majority of the rack's connections, and at least two, have any delay above `max_delay_ms`.
+  bool is_rack_lagging(uint64_t rack_hash, uint32_t max_delay_ms) const;
   bool is_empty() const { return racks_.empty(); }
 
  private:

@@ -37,7 +37,10 @@ constexpr double kSlowStartOvershoot = 2;
 constexpr double kProportionalGain = 0.3;
 constexpr double kIntegralGain = 0.03;
 // A daemon turns stale at a delay of 3 s. The answers that measure a rack's delay are late by that delay.
-constexpr double kRackTargetDelayMs = 150;
+constexpr uint32_t kRackTargetDelayMs = 150;
+// A host with a backlog looks stalled, above all to a relay that it has just switched to. A rack that was slow
+// therefore counts as slow for this long, while it lags.
+constexpr Duration kSlowRackTimeout = 10s;
 // Per update, while that delay is above or below the target.
 constexpr double kRackDecreaseFactor = 0.85;
 constexpr double kRackIncreaseFactor = 1.015;
@@ -79,7 +82,11 @@ void PublicationLimiter::update_delay() {
   if (!sum.is_empty() || !daemon_report_time_) daemon_report_time_ = now_;
   has_daemons_ = now_ < *daemon_report_time_ + kDaemonReportTimeout;
   delay_ms_ = sum.find_limiting_delay_ms();
-  slow_rack_delay_ms_ = sum.find_slow_rack_delay_ms();
+  for (const uint64_t rack_hash : sum.list_slow_racks(kRackTargetDelayMs)) slow_rack_times_[rack_hash] = now_;
+  std::erase_if(slow_rack_times_, [this](const auto& entry) { return now_ >= entry.second + kSlowRackTimeout; });
+  has_slow_rack_ = std::ranges::any_of(slow_rack_times_, [&](const auto& entry) {
+    return entry.second == now_ || sum.is_rack_lagging(entry.first, kRackTargetDelayMs);
+  });
 }
 
 // A delay that remains when bulk writes are fewer than the normal ones counts as normal too. Otherwise a burst would
@@ -114,7 +121,9 @@ void PublicationLimiter::update_rate() {
 }
 
 void PublicationLimiter::update_rack_rate() {
-  if (slow_rack_delay_ms_ > kRackTargetDelayMs) {
+  if (has_slow_rack_) {
+    // Slow start has ignored this rack, so `rate_` may be many times its capacity.
+    if (std::isinf(rack_rate_)) rack_rate_ = kInitialRate;
     rack_rate_ = std::max(get_rate() * kRackDecreaseFactor, kMinRackRate);
   } else if (now_ >= bulk_time_ + kIdleTimeout) {
     rack_rate_ = std::numeric_limits<double>::infinity();

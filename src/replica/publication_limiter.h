@@ -68,7 +68,8 @@ class PublicationLimiter {
   double normal_delay_ms_ = 0;  // The mean of `delay_ms_` without bulk writes.
   double previous_error_ = 0;
   double rate_ = kInitialRate;
-  uint32_t slow_rack_delay_ms_ = 0;
+  std::map<uint64_t, paxos::Duration> slow_rack_times_;  // When each rack last was slow, by the hash of its name.
+  bool has_slow_rack_ = false;
   double rack_rate_ = std::numeric_limits<double>::infinity();  // The limit for the rack that `delay_ms_` ignores.
   double balance_ = 0;  // Bytes. A command is admitted whole, and the next waits until the debt is paid.
   // Bounds the sum of the flows' guaranteed rates.
