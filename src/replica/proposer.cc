@@ -80,7 +80,8 @@ void Proposer::propose_commands(ResultProposer& results) {
     const bool has_priority = last_priority_index_ >= entry.first_command_index();
     if (command_entries_.size() == 1 && !has_priority && context_.now < command_pacer_.get_ready_time()) return;
     // Otherwise overlapping single-epoch entries could postpone the seal indefinitely.
-    if (entry.single_epoch() && results.is_seal_due()) return;
+    const auto postpones_seal = [&](const pb::Command& command) { return needs_exact_epoch(entry, command); };
+    if (results.is_seal_due() && std::ranges::any_of(entry.commands(), postpones_seal)) return;
     const auto timestamp_ms = context_.clock.get_timestamp_ms(context_.core.get_configuration());
     if (!timestamp_ms) return;
     entry.set_epoch(results.get_sealed_epoch() + 1);

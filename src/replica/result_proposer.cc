@@ -14,7 +14,18 @@ constexpr uint64_t kMinCommandsToDeferSeal = 16;
 constexpr Duration kSealDelayPerCommand = std::chrono::microseconds(200);
 constexpr Duration kMaxSealDelay = std::chrono::milliseconds(25);
 
+// Only the module parses a body, so this also accepts an escaped underscore or letter, which could hide the type.
+bool may_mark_daemon_lost(const pb::Command& command) {
+  constexpr std::array kPatterns{"mark_lost", "\\u005", "\\u006", "\\u007"};
+  const auto is_in_body = [&](const char* text) { return command.body().find(text) != std::string::npos; };
+  return command.kind() == pb::Command::MAP && std::ranges::any_of(kPatterns, is_in_body);
+}
+
 }  // namespace
+
+bool needs_exact_epoch(const pb::Commands& entry, const pb::Command& command) {
+  return entry.single_epoch() || may_mark_daemon_lost(command);
+}
 
 ResultProposer::ResultProposer(const Context& context, std::optional<Misprediction> misprediction)
     : context_(context),
@@ -26,7 +37,8 @@ ResultProposer::ResultProposer(const Context& context, std::optional<Mispredicti
       unsealed_bytes_(context.sequencer.get_store().get_unsealed_bytes()),
       has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_) {
   for (CommandIndex index = tally_.get_decided_index() + 1; index <= context.sequencer.get_accepted_index(); ++index) {
-    if (context.sequencer.get_command(index).batch->entry.single_epoch()) last_single_epoch_index_ = index;
+    const auto& [batch, command] = context.sequencer.get_command(index);
+    if (needs_exact_epoch(batch->entry, *command)) last_single_epoch_index_ = index;
   }
 }
 
@@ -34,7 +46,7 @@ void ResultProposer::add_commands(const pb::Commands& entry) {
   CommandIndex index = entry.first_command_index();
   for (const pb::Command& command : entry.commands()) {
     if (command.is_priority()) priority_indexes_.push_back(index);
-    if (entry.single_epoch()) last_single_epoch_index_ = index;
+    if (needs_exact_epoch(entry, command)) last_single_epoch_index_ = index;
     ++index;
   }
 }

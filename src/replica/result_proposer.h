@@ -14,6 +14,9 @@ struct Misprediction {
   std::optional<pb::CommandError> imposed_error{};  // If the decision was a rejection without matching reports.
 };
 
+// Whether `command` of `entry` may store `entry.epoch()` in a record, so that no seal may precede its result.
+bool needs_exact_epoch(const pb::Commands& entry, const pb::Command& command);
+
 // Proposes the Results entries of one ballot, and seals each into an epoch, except under heavy load or while a
 // single-epoch entry is unfinished. It predicts results from this member's report, in tentative entries. See
 // docs/result-agreement.md.
