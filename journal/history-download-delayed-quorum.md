@@ -34,6 +34,14 @@ timeout, and 40 elections failed in a minute. A slow chunk is now followed by a 
 Related: a receiver that changed from an advanced sender to a lagging one could install a range that began after its end.
 It now starts again.
 
+A model that followed two leads reproduced both:
+
+- The required results were limited only in number, so those of large batches delayed the vote. Unresolved commands are also
+  limited in bytes, and the same argument therefore needs only the results of six times `max_unresolved_bytes` of commands.
+  `SnapshotRequiresOnlyTheResultsOfTheLatestCommandBytes` tests it.
+- A leader without request ids transferred leadership to the first complete peer, even if its disk was stalled. It now takes the
+  one with the most advanced disk. `IncompleteLeader.TransfersToAMemberWhoseDiskWorks` tests it.
+
 ## Cost
 
 Nothing on the commit path. `SeriesRange` has a new field. Until its download ends, the member does not lead, trim or

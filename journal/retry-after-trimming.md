@@ -34,8 +34,8 @@ with a warm page cache. The leader makes that lookup only once results have been
 store and each backup grow by 0.6 GB a day, and a new member downloads all of it. The first version kept ids forever by
 default. That broke the promise that everything has a limit, and would have filled all members' disks at the same time.
 
-An old id that is reused for another command now gets `request_id_reused`. Members that each lack part of the archive cannot
-complete it from each other, so they need one that has it, or a restore.
+An old id that is reused for another command now gets `request_id_reused`. Members with different gaps
+[complete each other](archive-download-discarded-results.md).
 
 ## Tests
 

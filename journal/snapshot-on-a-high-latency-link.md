@@ -10,10 +10,11 @@ sender adds the state only to a chunk that reaches the end of the history.
 
 **Fix.** Only the time from the first bytes to the last counts. Its target is 500 ms, or twice the latency if that is more.
 The limit of 1,000 rows had the same effect at higher rates, so it now grows by twice the rows appended since the last chunk.
-A chunk still has at most 2 MiB, so the history must grow by less than that in a round trip.
+So does the limit of 2 MiB, up to 32 MiB. A history that grows faster comes from more log than the 8 MiB that a follower takes
+in a round trip, so that member could not follow the leader either.
 
 **Cost.** On such a link, a log entry can wait for two round trips behind a chunk.
 
 **Tests.** `ChunkTimerTest.LatencyDoesNotShrinkChunks` and
 `DeferredHistoryTest.SnapshotFinishesWithThousandsOfNewRowsInEachRoundTrip`.
-`TransferTest.FinishesWhileTheHistoryGrowsByMoreThanAChunkInEachRoundTrip` is an expected failure.
+`TransferTest.FinishesWhileTheHistoryGrowsByMoreThanAChunkInEachRoundTrip` covers the bytes.

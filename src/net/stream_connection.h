@@ -105,6 +105,7 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
   }
 
   void deliver_frames(std::string_view input) {
+    const bool is_partial_record = input.empty();
     while (true) {
       const auto frame = decoder_.take_frame(input);
       if (!frame) return fail_stream(frame.error().message);
@@ -113,7 +114,7 @@ class FrameStream : public std::enable_shared_from_this<FrameStream<Socket>> {
       if (is_closed_) return;
     }
     read_input();
-    if (decoder_.has_partial_frame()) handlers_.on_partial_frame();
+    if (is_partial_record || decoder_.has_partial_frame()) handlers_.on_partial_frame();
   }
 
   Socket socket_;

@@ -3,6 +3,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <functional>
+#include <utility>
 
 #include "net/tls_socket.h"
 
@@ -34,8 +35,10 @@ class TlsStreamSocket {
     read_until([this] { return socket_->is_established(); }, std::move(handler));
   }
 
+  // Yields 0 bytes if only part of a record has arrived. On a slow link, a whole one takes longer than an election
+  // timeout.
   void async_read_some(boost::asio::mutable_buffer buffer, auto handler) {
-    read_until([this] { return !plaintext_.empty(); },
+    read_until([this, has_waited = false]() mutable { return std::exchange(has_waited, true) || !plaintext_.empty(); },
                [this, buffer, handler = std::move(handler)](boost::system::error_code error) mutable {
                  const size_t size = plaintext_.copy(static_cast<char*>(buffer.data()), buffer.size());
                  plaintext_.erase(0, size);

@@ -225,6 +225,11 @@ Status Core::transfer_leadership(MemberId target_id) {
   return make_not_leader_error();
 }
 
+MemberId Core::find_successor(const std::function<bool(MemberId)>& is_eligible) const {
+  const auto* leader = std::get_if<Leader>(&state_);
+  return leader != nullptr ? leader->find_successor(is_eligible) : MemberId{};
+}
+
 void Core::release_entries(LogIndex index) {
   const Log& log = context_.get_log();
   const size_t retained_bytes = context_.settings.retained_bytes;

@@ -61,6 +61,8 @@ class Core {
   // Refuses proposals until `target_id` (0: the most advanced follower) leads or the attempt times out.
   // Errors: not_leader, not_found, unavailable.
   Status transfer_leadership(MemberId target_id = 0);
+  // See Leader::find_successor(). Returns 0 unless this member leads.
+  MemberId find_successor(const std::function<bool(MemberId)>& is_eligible) const;
   // Starts a linearizable read on any member. Tickets increase. The core retries until there is a quorum, in constant
   // memory; the host applies its own timeout.
   ReadTicket request_read(Urgency urgency = Urgency::kImmediate) { return read_tracker_.request_read(urgency); }

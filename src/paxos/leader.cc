@@ -290,10 +290,10 @@ void Leader::send_accepts(MemberId follower_id, Progress& progress) {
   }
 }
 
-MemberId Leader::find_successor() const {
+MemberId Leader::find_successor(const std::function<bool(MemberId)>& is_eligible) const {
   std::pair<LogIndex, MemberId> best{};
   for (const auto& [follower_id, progress] : followers_) {
-    if (is_voter(context_.get_configuration(), follower_id) && is_responsive(follower_id)) {
+    if (is_voter(context_.get_configuration(), follower_id) && is_responsive(follower_id) && is_eligible(follower_id)) {
       best = std::max(best, std::pair(progress.durable_index, follower_id));
     }
   }
@@ -301,7 +301,7 @@ MemberId Leader::find_successor() const {
 }
 
 Status Leader::transfer_leadership(MemberId target_id) {
-  if (target_id == 0) target_id = find_successor();
+  if (target_id == 0) target_id = find_successor([](MemberId) { return true; });
   if (target_id == 0) return Error{ErrorCode::kUnavailable, "no other voter is responsive"};
   if (!is_voter(context_.get_configuration(), target_id)) {
     return Error{ErrorCode::kNotFound, fmt::format("member {} is not a voter", target_id)};

@@ -20,6 +20,8 @@ class Leader {
   // The configuration after `change`.
   Result<pb::PaxosConfiguration> plan_membership_change(const MembershipChange& change) const;
   Status transfer_leadership(MemberId target_id);
+  // Returns the responsive voter with the most advanced disk, among those that satisfy `is_eligible`, or 0.
+  MemberId find_successor(const std::function<bool(MemberId)>& is_eligible) const;
 
   void handle_accepted(MemberId sender_id, const pb::PaxosMessage& message);
   void handle_read_request(MemberId sender_id, const pb::PaxosMessage::ReadRequest& request);
@@ -66,7 +68,6 @@ class Leader {
   bool is_change_in_progress() const;
   bool has_responsive_majority(const pb::PaxosConfiguration& configuration) const;
   bool is_removed() const;
-  MemberId find_successor() const;
 
   void advance_commit_index();
   void schedule_notice();

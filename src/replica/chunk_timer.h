@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "paxos/types.h"
+#include "store/transfer.h"
 
 namespace clustermap::replica {
 
@@ -37,14 +38,15 @@ class ChunkTimer {
   }
 
   // Returns the time since the first request for the chunk.
-  Duration record_chunk(Duration now) {
+  Duration record_chunk(Duration now, size_t byte_count) {
     const Duration elapsed_time = now - first_request_time_;
     // A smaller chunk does not shorten the latency, during which the link is idle.
     const Duration latency = std::min(latency_.value_or(elapsed_time), kMaxLatency);
     const Duration transmission_time = elapsed_time - latency;
     const Duration target_time = std::max(kTargetChunkTime, 2 * latency);
     if (transmission_time > target_time) chunk_bytes_ = std::max(chunk_bytes_ / 2, kMinChunkBytes);
-    if (transmission_time < target_time / 2) chunk_bytes_ = std::min(chunk_bytes_ * 2, kMaxChunkBytes);
+    if (transmission_time < target_time / 2 && byte_count >= chunk_bytes_ / 2)
+      chunk_bytes_ = std::min(chunk_bytes_ * 2, store::kMaxTransferChunkBytes);
     if (request_time_ == first_request_time_) timeout_ = std::max(timeout_ / 2, kMinTimeout);
     // Each repeated request would put another copy of the chunk on a slow link.
     timeout_ = std::max(timeout_, std::min(elapsed_time / 2, kMaxTimeout));
@@ -64,8 +66,7 @@ class ChunkTimer {
   static constexpr Duration kTargetChunkTime = std::chrono::milliseconds(500);
   // A longer silence indicates a lost message.
   static constexpr Duration kMaxLatency = std::chrono::seconds(2);
-  static constexpr uint32_t kMinChunkBytes = 64 << 10;
-  static constexpr uint32_t kMaxChunkBytes = 2 << 20;
+  static constexpr uint32_t kMinChunkBytes = 4 << 10;
 
   std::optional<Duration> request_time_;
   Duration first_request_time_{};    // For the awaited chunk.
@@ -73,7 +74,7 @@ class ChunkTimer {
   Duration activity_time_{};
   Duration timeout_ = kMinTimeout;
   Duration max_request_age_ = kMaxRequestAge;
-  uint32_t chunk_bytes_ = 256 << 10;
+  uint32_t chunk_bytes_ = 64 << 10;
 };
 
 }  // namespace clustermap::replica

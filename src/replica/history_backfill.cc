@@ -20,8 +20,7 @@ constexpr Duration kGapTimeout = std::chrono::minutes(5);
 }  // namespace
 
 std::optional<Series> HistoryBackfill::find_incomplete_series() const {
-  if (history_.lacks_request_ids()) return Series::kResults;
-  for (const Series series : {Series::kEpochs, Series::kCommands, Series::kReproducers}) {
+  for (const Series series : {Series::kResults, Series::kEpochs, Series::kCommands, Series::kReproducers}) {
     if (history_.has_gap(series)) return series;
   }
   return std::nullopt;
@@ -54,6 +53,7 @@ bool HistoryBackfill::send_request() {
   pb::TransferRequest& request = *message.mutable_transfer_request() = store::make_gap_request(history_, *series);
   request.set_request_number(++request_number_);
   request.set_max_chunk_bytes(timer_.get_chunk_bytes());
+  assembler_.fill_request(request);
   context_.host.send_to_peer(sender_id_, message);
   return false;
 }
@@ -61,20 +61,21 @@ bool HistoryBackfill::send_request() {
 bool HistoryBackfill::handle_chunk(pb::TransferChunk& chunk) {
   const std::optional<Series> series = find_incomplete_series();
   if (!series || request_number_ - chunk.request_number() >= open_request_count_) return false;
-  const Duration chunk_time = timer_.record_chunk(context_.now);
+  const bool is_complete = assembler_.assemble_chunk(chunk);
+  const Duration chunk_time = timer_.record_chunk(context_.now, chunk.ByteSizeLong());
   open_request_count_ = 0;
   if (chunk_time >= kSlowChunkTime) {
     next_request_time_ =
         context_.now + (context_.core.has_quorum() ? chunk_time : std::max(chunk_time, kElectionPause));
   }
-  if (!store::add_gap_chunk(history_, *series, chunk)) {
+  if (is_complete && !store::add_gap_chunk(history_, *series, chunk)) {
     select_next_sender();
     next_request_time_ = std::max(next_request_time_, context_.now + kEmptyChunkDelay);
     return false;
   }
   progress_time_ = context_.now;
   if (!find_incomplete_series()) spdlog::info("history_download_finished");
-  return true;
+  return is_complete;
 }
 
 void HistoryBackfill::handle_partial_message(MemberId sender_id) {
@@ -83,6 +84,7 @@ void HistoryBackfill::handle_partial_message(MemberId sender_id) {
 
 void HistoryBackfill::cancel_request() {
   timer_.cancel_request();
+  assembler_ = {};
   open_request_count_ = 0;
   progress_time_ = context_.now;
 }

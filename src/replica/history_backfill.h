@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/chunk_fragments.h"
 #include "replica/chunk_timer.h"
 #include "replica/context.h"
 
@@ -29,6 +30,7 @@ class HistoryBackfill {
   const Context& context_;
   store::History& history_;
   ChunkTimer timer_;
+  ChunkAssembler assembler_;
   MemberId sender_id_ = 0;
   uint64_t request_number_;
   uint64_t open_request_count_ = 0;  // The requests for the awaited chunk, which end at request_number_.

@@ -292,10 +292,10 @@ void Node::handle_core_effects() {
 void Node::transfer_to_complete_member() {
   if (context_.now < next_transfer_time_) return;
   next_transfer_time_ = context_.now + kLeaderTransferInterval;
-  for (const pb::PaxosMember& peer : core_->get_peers()) {
-    const pb::MemberStatus& status = members_.get_status(peer.id());
-    if (status.executes_commands() && !status.lacks_request_ids() && core_->transfer_leadership(peer.id())) return;
-  }
+  const MemberId successor_id = core_->find_successor([this](MemberId peer_id) {
+    return members_.get_status(peer_id).executes_commands() && !members_.get_status(peer_id).lacks_request_ids();
+  });
+  if (successor_id != 0) std::ignore = core_->transfer_leadership(successor_id);
 }
 
 void Node::send_messages(std::vector<paxos::OutgoingMessage>& messages) {

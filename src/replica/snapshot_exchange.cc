@@ -27,6 +27,14 @@ uint64_t SnapshotExchange::count_history_bytes() const {
 }
 
 void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest request) {
+  pb::PeerMessage message;
+  handle_keepalive(receiver_id);
+  if (const auto upload = uploads_.find(receiver_id); upload != uploads_.end()) {
+    if (auto fragment = upload->second.splitter.find_next_fragment(request)) {
+      *message.mutable_transfer_chunk() = std::move(*fragment);
+      return context_.host.send_to_peer(receiver_id, message);
+    }
+  }
   // Before the upgrade is finalized, the receiver may return to a release that refuses a store with gaps. Without
   // quorum, its vote is more urgent.
   if (context_.core.has_quorum() &&
@@ -34,14 +42,16 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
     request.clear_may_defer_history();
   }
   // A majority has applied every result but the latest ones, which may therefore exist on too few other members.
-  const store::TransferSender new_sender(2 * context_.settings.max_unresolved_commands);
+  // The factors cover the reserves and the exempt commands of AdmissionQueue.
+  const store::TransferSender new_sender(2 * context_.settings.max_unresolved_commands,
+                                         6 * context_.settings.max_unresolved_bytes);
   if (!request.end_rows().empty()) uploads_.erase(receiver_id);
   Upload& upload = uploads_.try_emplace(receiver_id, new_sender).first->second;
   upload.request_time = context_.now;
   auto chunk = make_chunk(upload.sender, request);
-  pb::PeerMessage message;
   if (chunk) {
     if (chunk->has_state()) upload.snapshot_history_bytes = count_history_bytes();
+    upload.splitter.split_chunk(request, *chunk);
     *message.mutable_transfer_chunk() = std::move(*chunk);
   } else {
     spdlog::error("snapshot_refused receiver_id={} reason={}", receiver_id, chunk.error().message);
@@ -92,7 +102,8 @@ void SnapshotExchange::start_download(MemberId sender_id) {
   if (sender_id == 0) return;
   if (!download_) {
     spdlog::info("snapshot_download_started sender_id={}", sender_id);
-    download_ = {{store_.get_state(), random_() / 2 + 1}, sender_id, context_.now};
+    const std::string_view module = store_.get_installed_reader().find_record(kModuleCodeKey).value_or("");
+    download_ = {{store_.get_state(), random_() / 2 + 1, module}, sender_id, context_.now};
   }
   download_->next_sender_id = sender_id;
   download_->activity_time = context_.now;
@@ -109,8 +120,10 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
 std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(pb::TransferChunk chunk) {
   if (!download_) is_state_changed_ |= backfill_.handle_chunk(chunk);
   if (!download_ || !download_->receiver.is_expected(chunk)) return std::nullopt;
-  download_->timer.record_chunk(context_.now);
+  const bool is_complete = download_->assembler.assemble_chunk(chunk);
+  download_->timer.record_chunk(context_.now, chunk.ByteSizeLong());
   download_->activity_time = context_.now;
+  if (!is_complete) return std::nullopt;
   store::History& history = store_.get_history();
   auto completion =
       download_->receiver.add_chunk(std::move(chunk), std::bind_front(&store::History::import_row, &history),
@@ -149,6 +162,7 @@ void SnapshotExchange::request_chunk() {
   pb::PeerMessage message;
   pb::TransferRequest& request = *message.mutable_transfer_request() = download_->receiver.make_request();
   request.set_max_chunk_bytes(download_->timer.get_chunk_bytes());
+  download_->assembler.fill_request(request);
   // A new member, or one that has lost data, must become a complete copy before it counts as one.
   const pb::PaxosMember* member = context_.find_member(context_.member_id);
   // A sender with gaps refuses every request that does not defer.

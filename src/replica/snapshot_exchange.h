@@ -38,6 +38,7 @@ class SnapshotExchange {
     store::TransferSender sender;
     Duration request_time{};
     uint64_t snapshot_history_bytes = 0;  // count_history_bytes() when the snapshot was taken.
+    ChunkSplitter splitter{};
   };
   struct Download {
     store::TransferReceiver receiver;
@@ -47,6 +48,7 @@ class SnapshotExchange {
     Duration activity_time{};     // Of the last demand for a snapshot, or of the last bytes from the sender.
     Duration keepalive_time{};
     ChunkTimer timer{};
+    ChunkAssembler assembler{};
   };
 
   // Returns `preferred_id` unless it has refused recently, and otherwise the most advanced peer that has not, or 0.

@@ -127,30 +127,34 @@ void History::import_row(Series series, uint64_t row_number, std::string row) {
   buffer_.put_row(get_table(series), encode_number(row_number), std::move(row));
 }
 
-bool History::has_gaps() const {
-  return state_.has_next_archive_digest() || std::ranges::any_of(state_.series(), store::has_gap);
-}
-
-std::optional<std::string> History::find_archive_gap() const {
-  return state_.has_next_archive_digest() ? std::optional(state_.next_archive_digest()) : std::nullopt;
-}
+bool History::has_gaps() const { return std::ranges::any_of(state_.series(), store::has_gap); }
 
 void History::fill_archive_gap(const pb::ArchivePage& page) {
   archive_.import_page(page);
-  page.has_next_digest() ? state_.set_next_archive_digest(page.next_digest()) : state_.clear_next_archive_digest();
+  if (page.has_next_digest()) return state_.set_next_archive_digest(page.next_digest());
+  state_.clear_next_archive_digest();
+  abandon_gaps(Series::kResults);
 }
 
-uint64_t History::find_first_required_row(Series series, uint64_t result_count) const {
+uint64_t History::find_first_required_row(Series series, uint64_t result_count, uint64_t command_bytes) const {
   const pb::SeriesRange& range = get_range(series);
   if (series == Series::kCommands) return state_.first_unresolved_batch();
-  if (series == Series::kResults) return find_first_retained_row(series, std::max<uint64_t>(result_count, 1));
+  if (series == Series::kResults) {
+    const uint64_t first_block = find_first_retained_row(series, std::max<uint64_t>(result_count, 1));
+    const uint64_t first_batch = find_first_retained_row(Series::kCommands, command_bytes);
+    if (first_batch == get_range(Series::kCommands).first()) return first_block;
+    return find_last_row(first_block, range.end(), [&](uint64_t block_number) {
+      return read_message<pb::ResultBlock>(series, block_number).batch_numbers(0) < first_batch;
+    });
+  }
   // The next seal continues the sample of the newest epoch.
   return series == Series::kEpochs && range.end() > range.first() ? range.end() - 1 : range.end();
 }
 
 void History::fill_gap_row(Series series, std::string row) {
-  import_row(series, get_first_gap(get_range(series)).first(), std::move(row));
+  import_row(series, get_last_gap(get_range(series)).first(), std::move(row));
   add_gap_row(get_mutable_range(series));
+  if (!lacks_request_ids()) state_.clear_next_archive_digest();
 }
 
 void History::abandon_gaps(Series series, uint64_t row_number) {

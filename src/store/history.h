@@ -88,12 +88,14 @@ class History {
 
   // Old rows are missing, and readers see only those after the last gap, as if the others were trimmed.
   bool has_gap(Series series) const { return store::has_gap(get_range(series)); }
-  bool has_gaps() const;  // In a series or in the archive.
-  bool lacks_request_ids() const { return has_gap(Series::kResults) || state_.has_next_archive_digest(); }
-  // The first row that a snapshot must include, if it is to have the latest `result_count` results.
-  uint64_t find_first_required_row(Series series, uint64_t result_count) const;
-  // Stores and indexes the first row of the first gap.
+  bool has_gaps() const;
+  bool lacks_request_ids() const { return has_gap(Series::kResults); }
+  // The first row that a snapshot must include, if it is to have the latest results. These end at `result_count`
+  // results or at `command_bytes` of their commands.
+  uint64_t find_first_required_row(Series series, uint64_t result_count, uint64_t command_bytes) const;
+  // Stores and indexes the first row of the last gap.
   void fill_gap_row(Series series, std::string row);
+  void split_gap(Series series, uint64_t row_number) { split_last_gap(get_mutable_range(series), row_number); }
   // Treats the rows before `row_number` as trimmed, except those after the last gap.
   void abandon_gaps(Series series, uint64_t row_number = UINT64_MAX);
   // That after the first `block_count` result blocks, the last of which must be stored.
@@ -101,12 +103,11 @@ class History {
 
   ResultArchive& get_archive() { return archive_; }
   const ResultArchive& get_archive() const { return archive_; }
-  // A complete archive covers this many result blocks.
+  // The archive always covers this many result blocks.
   uint64_t count_archived_blocks() const { return get_oldest_row(get_range(Series::kResults)); }
-  // Where the download of the archive continues, or nullopt if it is complete.
-  std::optional<std::string> find_archive_gap() const;
-  void restart_archive_download() { state_.set_next_archive_digest(""); }
-  // `page` must start at find_archive_gap().
+  // Where the download of a peer's archive continues.
+  const std::string& get_next_archive_digest() const { return state_.next_archive_digest(); }
+  // `page` must start there, in an archive that covers every gap. The last page closes the gaps.
   void fill_archive_gap(const pb::ArchivePage& page);
 
  private:

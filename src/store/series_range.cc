@@ -13,10 +13,10 @@ bool contains_row(const pb::SeriesRange& range, uint64_t row_number) {
   return has_row(range) || std::ranges::any_of(range.earlier_rows(), has_row);
 }
 
-pb::RowRange get_first_gap(const pb::SeriesRange& range) {
+pb::RowRange get_last_gap(const pb::SeriesRange& range) {
   pb::RowRange gap;
-  gap.set_first(range.earlier_rows(0).end());
-  gap.set_end(range.earlier_rows_size() > 1 ? range.earlier_rows(1).first() : range.first());
+  gap.set_first(range.earlier_rows().rbegin()->end());
+  gap.set_end(range.first());
   return gap;
 }
 
@@ -28,18 +28,28 @@ void add_gap(pb::SeriesRange& range, uint64_t row_number) {
   range.set_end(row_number);
 }
 
+void split_last_gap(pb::SeriesRange& range, uint64_t row_number) {
+  // A sender that trims faster than it sends adds a gap with each chunk. Beyond this limit, the previous chunk is
+  // dropped.
+  constexpr int kMaxGapCount = 64;
+  if (range.earlier_rows_size() >= kMaxGapCount) range.mutable_earlier_rows()->RemoveLast();
+  pb::RowRange& rows = *range.add_earlier_rows();
+  rows.set_first(row_number);
+  rows.set_end(row_number);
+}
+
 void add_gap_row(pb::SeriesRange& range) {
-  const pb::RowRange gap = get_first_gap(range);
-  auto& earlier_rows = *range.mutable_earlier_rows();
-  if (gap.first() + 1 < gap.end()) return earlier_rows[0].set_end(gap.first() + 1);
-  const uint64_t oldest_row = get_oldest_row(range);
-  earlier_rows.erase(earlier_rows.begin());
-  has_gap(range) ? earlier_rows[0].set_first(oldest_row) : range.set_first(oldest_row);
+  pb::RowRange& rows = *range.mutable_earlier_rows()->rbegin();
+  rows.set_end(rows.end() + 1);
+  if (rows.end() < range.first()) return;
+  range.set_first(rows.first());
+  range.mutable_earlier_rows()->RemoveLast();
 }
 
 void drop_rows_before(pb::SeriesRange& range, uint64_t row_number) {
   auto& earlier_rows = *range.mutable_earlier_rows();
-  while (has_gap(range) && row_number >= get_first_gap(range).end()) earlier_rows.erase(earlier_rows.begin());
+  const auto get_first_gap_end = [&] { return earlier_rows.size() > 1 ? earlier_rows[1].first() : range.first(); };
+  while (has_gap(range) && row_number >= get_first_gap_end()) earlier_rows.erase(earlier_rows.begin());
   const auto raise_bounds = [&](auto& rows) {
     rows.set_first(std::max(rows.first(), row_number));
     rows.set_end(std::max(rows.end(), row_number));

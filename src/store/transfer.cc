@@ -3,26 +3,42 @@
 #include <fmt/format.h>
 
 #include "protocol/quarantine.h"
+#include "records/sha256.h"
 
 namespace clustermap::store {
 namespace {
 
-constexpr size_t kMaxChunkBytes = 2 << 20;
+constexpr size_t kNormalChunkBytes = 2 << 20;
 // The lookups of this many rows occupy the sender for a few milliseconds.
 constexpr size_t kMaxChunkRowCount = 1000;
 constexpr int kRecordChunksPerTransferChunk = 8;
 // Another transfer starts at a random request number.
 constexpr uint64_t kMaxRepetitionCount = 1 << 16;
 
-size_t get_max_chunk_bytes(const pb::TransferRequest& request) {
-  return request.max_chunk_bytes() == 0 ? kMaxChunkBytes : std::min<size_t>(request.max_chunk_bytes(), kMaxChunkBytes);
+size_t get_max_chunk_bytes(const pb::TransferRequest& request, size_t additional_bytes = 0) {
+  const size_t max_bytes = std::min<size_t>(kNormalChunkBytes + additional_bytes, kMaxTransferChunkBytes);
+  return request.max_chunk_bytes() == 0 ? max_bytes : std::min<size_t>(request.max_chunk_bytes(), max_bytes);
+}
+
+HistorySize estimate_history_size(const History& history) {
+  // A result weighs 1, and the weight of an epoch excludes the records that it replaced.
+  constexpr std::array<uint64_t, kAllSeries.size()> kBytesPerWeight = {1, 256, 3, 1};
+  HistorySize size;
+  for (const Series series : kAllSeries) {
+    size.row_count += history.get_range(series).end();
+    size.byte_count += history.get_range(series).total_weight() * kBytesPerWeight.at(static_cast<size_t>(series));
+  }
+  return size;
 }
 
 // Copies rows into one chunk, up to its limits.
 class RowCopier {
  public:
-  RowCopier(const pb::TransferRequest& request, const History& history, size_t max_row_count = kMaxChunkRowCount)
-      : history_(history), max_bytes_(get_max_chunk_bytes(request)), max_row_count_(max_row_count) {}
+  // The receiver reaches the end only if a chunk is larger than the history's `growth` since the previous one.
+  RowCopier(const pb::TransferRequest& request, const History& history, HistorySize growth = {})
+      : history_(history),
+        max_bytes_(get_max_chunk_bytes(request, 2 * growth.byte_count)),
+        max_row_count_(kMaxChunkRowCount + 2 * growth.row_count) {}
 
   // Copies the stored rows from rows.first_row() to `end_row` or to a gap. Returns false if they do not all fit.
   bool copy_rows(Series series, uint64_t end_row, pb::TransferChunk::Rows& rows) {
@@ -53,7 +69,7 @@ Error make_incomplete_history_error() {
 // Returns false if `history` lacks part of the archive that the receiver needs.
 bool add_archive_page(const pb::TransferRequest& request, std::string_view first_digest, const History& history,
                       pb::TransferChunk& chunk) {
-  if (history.find_archive_gap() || history.count_archived_blocks() < request.archived_block_count()) return false;
+  if (history.count_archived_blocks() < request.archived_block_count()) return false;
   *chunk.mutable_archive_page() =
       history.get_archive().read_page(first_digest, get_max_chunk_bytes(request), history.start_page_timer());
   return true;
@@ -80,15 +96,13 @@ Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request
     first_required_rows_.reset();
   } else if (!first_required_rows_) {
     std::ranges::transform(kAllSeries, first_required_rows_.emplace().begin(), [&](Series series) {
-      return history.find_first_required_row(series, required_result_count_);
+      return history.find_first_required_row(series, required_result_count_, required_command_bytes_);
     });
   }
-  // The receiver reaches the end only if a chunk has more rows than were appended since the previous one.
-  uint64_t total_row_count = 0;
-  for (const Series series : kAllSeries) total_row_count += history.get_range(series).end();
-  const uint64_t appended_row_count =
-      total_row_count - std::min(total_row_count, std::exchange(total_row_count_, total_row_count));
-  RowCopier copier(request, history, kMaxChunkRowCount + 2 * appended_row_count);
+  const HistorySize size = estimate_history_size(history);
+  const HistorySize previous_size = std::exchange(previous_history_size_, size).value_or(size);
+  RowCopier copier(request, history,
+                   {size.row_count - previous_size.row_count, size.byte_count - previous_size.byte_count});
   for (const Series series : kAllSeries) {
     const auto index = static_cast<int>(series);
     const pb::SeriesRange& range = history.get_range(series);
@@ -102,10 +116,9 @@ Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request
     if (!copier.copy_rows(series, range.end(), rows)) return false;
   }
   const bool starts_archive = chunk.series(static_cast<int>(Series::kResults)).follows_archive();
-  if (!starts_archive && !request.has_next_archive_digest()) return true;
-  const bool has_page = add_archive_page(request, starts_archive ? "" : request.next_archive_digest(), history, chunk);
-  if (request.may_defer_history()) return true;
-  if (!has_page) return make_incomplete_history_error();
+  if (request.may_defer_history() || (!starts_archive && !request.has_next_archive_digest())) return true;
+  if (!add_archive_page(request, starts_archive ? "" : request.next_archive_digest(), history, chunk))
+    return make_incomplete_history_error();
   return !chunk.archive_page().has_next_digest();
 }
 
@@ -152,6 +165,9 @@ Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& 
     snapshot.state.clear_next_archive_digest();
     snapshot_id_ = request.request_number();
     snapshot_index_ = snapshot.state.applied_index();
+    const auto module = snapshot.sealed.records.find_record(kModuleCodeKey);
+    chunk.set_omits_module(module && to_view(compute_sha256({*module})) == request.module_sha256());
+    if (chunk.omits_module()) snapshot.sealed.records.delete_record(kModuleCodeKey);
     encoder_.emplace(std::move(snapshot.sealed), kAllSections);
     next_record_chunk_ = 0;
     *chunk.mutable_state() = std::move(snapshot.state);
@@ -175,7 +191,10 @@ Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& 
   return Error{ErrorCode::kUnavailable, error.what()};
 }
 
-TransferReceiver::TransferReceiver(const pb::ReplicatedState& own_state, uint64_t first_request_number) {
+TransferReceiver::TransferReceiver(const pb::ReplicatedState& own_state, uint64_t first_request_number,
+                                   std::string_view own_module)
+    : own_module_(own_module) {
+  if (!own_module.empty()) request_.set_module_sha256(std::string(to_view(compute_sha256({own_module}))));
   request_.set_request_number(first_request_number - 1);
   request_.mutable_next_rows()->Resize(kAllSeries.size(), 0);
   for (int series = 0; series < own_state.series_size(); ++series) {
@@ -184,12 +203,10 @@ TransferReceiver::TransferReceiver(const pb::ReplicatedState& own_state, uint64_
   }
   request_.set_result_block_count(request_.next_rows(static_cast<int>(Series::kResults)));
   request_.set_chain_hash(own_state.chain_hash());
-  if (own_state.has_next_archive_digest()) request_.set_next_archive_digest(own_state.next_archive_digest());
 }
 
 const pb::TransferRequest& TransferReceiver::make_request() {
   request_.set_request_number(request_.request_number() + 1);
-  request_.set_archived_block_count(get_oldest_row(ranges_.at(static_cast<int>(Series::kResults))));
   ++open_request_count_;
   return request_;
 }
@@ -198,8 +215,13 @@ void TransferReceiver::add_rows(Series series, pb::TransferChunk::Rows& rows, co
   const auto index = static_cast<int>(series);
   uint64_t row_number = rows.first_row();
   pb::SeriesRange& range = ranges_.at(index);
-  if (row_number > range.end()) rows.follows_gap() ? add_gap(range, row_number) : drop_rows_before(range, row_number);
-  if (rows.follows_archive()) request_.set_next_archive_digest("");
+  // Trimmed results remain a gap until the whole archive has arrived.
+  const bool adds_gap = rows.follows_gap() || rows.follows_archive();
+  if (row_number > range.end()) adds_gap ? add_gap(range, row_number) : drop_rows_before(range, row_number);
+  if (rows.follows_archive()) {
+    request_.set_next_archive_digest("");
+    request_.set_archived_block_count(row_number);
+  }
   for (std::string& row : *rows.mutable_rows()) on_row(series, row_number++, std::move(row));
   range.set_end(row_number);
   request_.set_next_rows(index, row_number);
@@ -218,7 +240,6 @@ bool TransferReceiver::adopt_ranges(pb::ReplicatedState& state) const {
     range.set_first(received.first());
     *range.mutable_earlier_rows() = received.earlier_rows();
   }
-  if (request_.has_next_archive_digest()) state.set_next_archive_digest(request_.next_archive_digest());
   return true;
 }
 
@@ -242,8 +263,11 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
   if (chunk.has_archive_page()) {
     const pb::ArchivePage& page = chunk.archive_page();
     if (on_archive_page) on_archive_page(page);
-    page.has_next_digest() ? request_.set_next_archive_digest(page.next_digest())
-                           : request_.clear_next_archive_digest();
+    request_.set_next_archive_digest(page.next_digest());
+    if (!page.has_next_digest()) {
+      request_.clear_next_archive_digest();
+      drop_rows_before(ranges_.at(static_cast<int>(Series::kResults)), request_.archived_block_count());
+    }
   }
   request_.set_snapshot_id(chunk.snapshot_id());
   StateSnapshot& snapshot = completion_.snapshot;
@@ -254,6 +278,7 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     if (!adopt_ranges(snapshot.state)) {
       return Error{ErrorCode::kMalformedSnapshot, "the state is older than the history rows that came before it"};
     }
+    is_module_omitted_ = chunk.omits_module();
     decoder_.emplace(kAllSections);
   }
   for (const pb::SnapshotChunk& record_chunk : chunk.record_chunks()) {
@@ -262,6 +287,7 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     request_.set_next_record_chunk(record_chunk.chunk_index() + 1);
     if (*sealed) {
       snapshot.sealed = std::move(**sealed);
+      if (is_module_omitted_) snapshot.sealed.records.put_record(kModuleCodeKey, own_module_);
       return std::optional(std::move(completion_));
     }
   }
@@ -273,13 +299,12 @@ pb::TransferRequest make_gap_request(const History& history, Series series) {
   // Release 0.4 ignores `end_rows`, and sends no row of the other series either.
   request.mutable_next_rows()->Resize(kAllSeries.size(), UINT64_MAX);
   request.mutable_end_rows()->Resize(kAllSeries.size(), 0);
-  if (history.has_gap(series)) {
-    const pb::RowRange gap = get_first_gap(history.get_range(series));
-    request.set_next_rows(static_cast<int>(series), gap.first());
-    request.set_end_rows(static_cast<int>(series), gap.end());
-  } else if (const auto digest = history.find_archive_gap()) {
-    request.set_next_archive_digest(*digest);
-    request.set_archived_block_count(history.count_archived_blocks());
+  const pb::RowRange gap = get_last_gap(history.get_range(series));
+  request.set_next_rows(static_cast<int>(series), gap.first());
+  request.set_end_rows(static_cast<int>(series), gap.end());
+  if (series == Series::kResults) {
+    request.set_next_archive_digest(history.get_next_archive_digest());
+    request.set_archived_block_count(gap.end());
   }
   // A peer that lags behind this member can still verify the first visible block.
   if (const pb::SeriesRange& results = history.get_range(Series::kResults); results.end() > results.first()) {
@@ -291,18 +316,23 @@ pb::TransferRequest make_gap_request(const History& history, Series series) {
 
 bool add_gap_chunk(History& history, Series series, pb::TransferChunk& chunk) {
   if (chunk.format_version() != kFormatVersion || chunk.series_size() <= static_cast<int>(series)) return false;
-  if (!history.has_gap(series)) {
-    if (chunk.has_archive_page()) history.fill_archive_gap(chunk.archive_page());
-    return chunk.has_archive_page();
+  if (chunk.has_archive_page()) {
+    history.fill_archive_gap(chunk.archive_page());
+    return true;
   }
   pb::TransferChunk::Rows& rows = *chunk.mutable_series(static_cast<int>(series));
   const pb::SeriesRange& range = history.get_range(series);
-  const bool is_trimmed = rows.first_row() > get_first_gap(range).first();
-  if (is_trimmed) history.abandon_gaps(series, rows.first_row());
-  if (is_trimmed && series == Series::kResults) history.restart_archive_download();
+  const bool is_trimmed = rows.first_row() > get_last_gap(range).first();
+  if (is_trimmed && series == Series::kResults) {
+    if (rows.first_row() >= range.first()) return false;  // Release 0.4 has no archive.
+    // The rows come before the archive, because the sender goes on trimming.
+    history.split_gap(series, rows.first_row());
+  } else if (is_trimmed) {
+    history.abandon_gaps(series, rows.first_row());
+  }
   uint64_t row_number = rows.first_row();
   for (std::string& row : *rows.mutable_rows()) {
-    if (!has_gap(range) || row_number != get_first_gap(range).first()) break;
+    if (!has_gap(range) || row_number != get_last_gap(range).first()) break;
     history.fill_gap_row(series, std::move(row));
     ++row_number;
   }

@@ -6,14 +6,23 @@
 // it can change senders at any time and loses at most the records that it has received.
 namespace clustermap::store {
 
+inline constexpr uint32_t kMaxTransferChunkBytes = 32 << 20;
+
+// Includes trimmed rows.
+struct HistorySize {
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+};
+
 class TransferSender {
  public:
   // Describes the Paxos log at the store's applied index.
   using CheckpointFactory = std::function<pb::PaxosCheckpoint()>;
 
   TransferSender() = default;
-  // A snapshot that defers history still has the latest `required_result_count` results.
-  explicit TransferSender(uint64_t required_result_count) : required_result_count_(required_result_count) {}
+  // A snapshot that defers history still has the latest results; see History::find_first_required_row().
+  explicit TransferSender(uint64_t required_result_count, uint64_t required_command_bytes = UINT64_MAX)
+      : required_result_count_(required_result_count), required_command_bytes_(required_command_bytes) {}
 
   // Answers a repeated request with the same chunk. Errors: `history_diverged` if the receiver has results that `store`
   // contradicts, and `recovering` if it needs rows from a gap of `store`.
@@ -28,9 +37,10 @@ class TransferSender {
   bool is_repeated(const pb::TransferRequest& request) const;
 
   uint64_t required_result_count_ = UINT64_MAX;
+  uint64_t required_command_bytes_ = UINT64_MAX;
   // For each series, the end of the rows that the next snapshot defers. It stays fixed, or each chunk could add a gap.
   std::optional<std::array<uint64_t, kAllSeries.size()>> first_required_rows_;
-  uint64_t total_row_count_ = UINT64_MAX;  // The sum of the ends of all series at the previous chunk.
+  std::optional<HistorySize> previous_history_size_;  // At the previous chunk.
   // The latest request that advanced the snapshot, and its answer.
   pb::TransferRequest last_request_;
   pb::TransferChunk last_chunk_;
@@ -50,8 +60,10 @@ class TransferReceiver {
     pb::PaxosCheckpoint checkpoint;
   };
 
-  // `own_state` is what the receiver holds. `first_request_number` must be nonzero and differ between transfers.
-  TransferReceiver(const pb::ReplicatedState& own_state, uint64_t first_request_number);
+  // `own_state` and `own_module` are what the receiver holds. `first_request_number` must be nonzero and differ between
+  // transfers.
+  TransferReceiver(const pb::ReplicatedState& own_state, uint64_t first_request_number,
+                   std::string_view own_module = {});
 
   // Requests the next chunk, or repeats the request for it.
   const pb::TransferRequest& make_request();
@@ -71,12 +83,14 @@ class TransferReceiver {
   pb::TransferRequest request_;
   uint64_t open_request_count_ = 0;
   std::array<pb::SeriesRange, kAllSeries.size()> ranges_;  // The rows that the receiver has.
+  std::string own_module_;
+  bool is_module_omitted_ = false;
   Completion completion_;
   std::optional<SnapshotDecoder> decoder_;
 };
 
-// Requests the start of the first gap of `series`, or that of the archive if Series::kResults has none. The caller sets
-// the request number.
+// Requests the start of the last gap of `series`, or the archive from a sender that has trimmed all of that gap's
+// results. The caller sets the request number.
 pb::TransferRequest make_gap_request(const History& history, Series series);
 // Takes the answer to that request. Returns false if it did not shorten the gap.
 bool add_gap_chunk(History& history, Series series, pb::TransferChunk& chunk);

@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import random
 import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ import pytest
 
 from harness import wait_until
 from harness.load import CommandSender
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.known_issues import is_reached_within
 from harness.replica_connection import list_warning_codes
 from harness.slow_link import SlowLink
 from harness.subscribers import grant_client
@@ -41,7 +42,8 @@ def set_attributes(cluster, values, request_id):
 
 
 def send_batch(cluster, number):
-    values = {f"key-{index}": str(number).ljust(4000, "x") for index in range(25)}
+    generator = random.Random(number)  # Large chunks are compressed.
+    values = {f"key-{index}": generator.randbytes(2000).hex() for index in range(25)}
     return set_attributes(cluster, values, f"batch-{number}")
 
 
@@ -55,7 +57,7 @@ def create_lagging_cluster(create_cluster, is_upgrade_pending=False):
     cluster.wait_for_convergence()
     lagging.terminate()
 
-    # The history has 45 MB, which take 150 s at 300 kB/s.
+    # The history has 45 MB, which take about a minute at 300 kB/s even if compressed.
     answers = [send_batch(cluster, number) for number in range(150)]
     cluster.wait_for_convergence(cluster.members[1:])
     cluster.kill_nodes()
@@ -65,14 +67,13 @@ def create_lagging_cluster(create_cluster, is_upgrade_pending=False):
     return cluster, answers
 
 
-@mark_known_issue("a snapshot's chunks are several times the map, and each blocks the Paxos messages")
 def test_restarted_majority_writes_over_a_link_that_needs_seconds_for_the_map(create_cluster):
     cluster, _ = create_lagging_cluster(create_cluster)
     command = make_attribute_command("after", "restart")
     with contextlib.ExitStack() as stack:
         start_behind_links(cluster, stack, 30_000)
-        is_applied = is_reached_within(lambda: cluster.members[1].send_command(command).status == 200, 30)
-    check_promise(is_applied, "no command was applied within 30 s")
+        assert is_reached_within(lambda: cluster.members[1].send_command(command).status == 200, 30)
+        assert "history_incomplete" in list_warning_codes(cluster.members[0])
 
 
 @pytest.mark.parametrize("is_upgrade_pending", [False, True])

@@ -92,6 +92,41 @@ TEST_P(CatchUp, StalledDiskQueuesABoundedNumberOfStates) {
   EXPECT_TRUE(scheduler.run_until([&] { return follower.get_node()->get_published_state().epoch == epoch; }, 20s));
 }
 
+TEST(IncompleteLeader, TransfersToAMemberWhoseDiskWorks) {
+  spdlog::set_level(spdlog::level::off);
+  ClusterOptions options;
+  options.settings.paxos.retained_bytes = 1000;
+  options.settings.max_unresolved_commands = 4;
+  options.settings.history_deferral_delay = 0s;
+  Scheduler scheduler(0);
+  Cluster cluster(scheduler, options);
+  Client client(cluster);
+  Machine& lagging = cluster.get_machine(1);
+  Machine& current = cluster.get_machine(3);
+  ASSERT_TRUE(client.wait_for_write(cluster.get_machines(), 1s));
+  scheduler.run_for(500ms);
+  lagging.crash_process(/*closes_connections=*/true);
+  for (int count = 0; count < 12000; ++count) ASSERT_TRUE(client.wait_for_write({&current}, 2s));
+  const auto transfer_leadership = [&](Machine& target) {
+    pb::Command command;
+    command.set_kind(pb::Command::TRANSFER_LEADER);
+    command.set_member_id(target.get_id());
+    client.submit_command(current, command);
+    return scheduler.run_until([&] { return cluster.find_leader() == &target; }, 5s);
+  };
+  ASSERT_TRUE(transfer_leadership(current));
+  cluster.get_network().set_conditions({.latency = 50ms});
+  lagging.start_process();
+  ASSERT_TRUE(scheduler.run_until([&] { return lagging.get_node()->get_core().has_quorum(); }, 5s));
+  scheduler.run_for(200ms);
+  cluster.get_machine(2).set_sync_latency(10min);
+  ASSERT_TRUE(transfer_leadership(lagging));
+  ASSERT_TRUE(lagging.get_node()->get_store().get_history().lacks_request_ids());
+  const paxos::Core& core = lagging.get_node()->get_core();
+  ASSERT_TRUE(scheduler.run_until([&] { return paxos::get_proposer_id(core.get_ballot()) != 1; }, 5s));
+  EXPECT_NE(paxos::get_proposer_id(core.get_ballot()), 2);
+}
+
 class DeferredEpochs : public CatchUp {
  protected:
   void SetUp() override {

@@ -34,16 +34,21 @@ Status copy_snapshot(TestStore& source, TestStore& destination, bool may_defer_h
   }
 }
 
-// Copies one row at a time, and restarts `destination` after each, until `source` has no more of them.
+// Copies one row and restarts `destination`. Returns false if `source` has none.
+bool copy_gap_chunk(TestStore& source, TestStore& destination, Series series) {
+  pb::TransferRequest request = make_gap_request(destination->get_history(), series);
+  request.set_max_chunk_bytes(1);
+  auto chunk = TransferSender().make_chunk(request, *source, {});
+  if (!chunk || !add_gap_chunk(destination->get_history(), series, *chunk)) return false;
+  destination.reopen_store();
+  return true;
+}
+
 void fill_gaps(TestStore& source, TestStore& destination) {
   for (const Series series : kAllSeries) {
     while (series == Series::kResults ? destination->get_history().lacks_request_ids()
                                       : destination->get_history().has_gap(series)) {
-      pb::TransferRequest request = make_gap_request(destination->get_history(), series);
-      request.set_max_chunk_bytes(1);
-      auto chunk = TransferSender().make_chunk(request, *source, {});
-      if (!chunk || !add_gap_chunk(destination->get_history(), series, *chunk)) break;
-      destination.reopen_store();
+      if (!copy_gap_chunk(source, destination, series)) break;
     }
   }
 }
@@ -136,6 +141,20 @@ TEST_F(DeferredHistoryTest, SnapshotFinishesWithThousandsOfNewRowsInEachRoundTri
   EXPECT_TRUE(is_complete);
 }
 
+TEST_F(DeferredHistoryTest, SnapshotRequiresOnlyTheResultsOfTheLatestCommandBytes) {
+  for (int count = 0; count < 50; ++count) source.append_block("ann", 1, nullptr, std::string(1000, ' '));
+  pb::TransferRequest request = TransferReceiver(destination->get_state(), 1).make_request();
+  request.set_may_defer_history(true);
+  const auto count_result_rows = [&] {
+    const auto chunk = TransferSender(40, 5000).make_chunk(request, *source, [] { return pb::PaxosCheckpoint(); });
+    return chunk->series(static_cast<int>(Series::kResults)).rows_size();
+  };
+  EXPECT_EQ(count_result_rows(), 6);
+  // The sizes of trimmed commands are unknown.
+  source->get_history().trim_rows({.command_bytes = 2000});
+  EXPECT_EQ(count_result_rows(), 40);
+}
+
 void expect_all_request_ids(TestStore& store) {
   EXPECT_FALSE(store->get_history().has_gaps());
   for (uint64_t index = 1; index <= store->get_state().installed_command_index(); ++index) {
@@ -159,27 +178,56 @@ TEST_F(DeferredHistoryTest, ResultsThatAreTrimmedInAGapComeFromTheArchive) {
   expect_all_request_ids(destination);
 }
 
-TEST_F(DeferredHistoryTest, DeferredArchiveComesOnlyFromAStoreThatHasAllOfIt) {
-  TestStore less_trimmed;
-  append_epochs(less_trimmed, 10);
-  less_trimmed->get_history().trim_rows({.result_count = 8});
+TEST_F(DeferredHistoryTest, StoreThatHasTrimmedLessSuppliesTheDeferredArchive) {
   source->get_history().trim_rows({.result_count = 1});
-  TestStore lagging;
-  ASSERT_TRUE(copy_snapshot(source, lagging));
-  EXPECT_EQ(lagging.read_format_version(), kGapFormatVersion);
-  fill_gaps(less_trimmed, lagging);
-  EXPECT_TRUE(lagging->get_history().lacks_request_ids());
-  TestStore empty;
-  EXPECT_FALSE(copy_snapshot(lagging, empty, /*may_defer_history=*/false));
-  fill_gaps(source, lagging);
-  expect_all_request_ids(lagging);
+  for (const uint64_t result_count : {8, 100}) {
+    TestStore less_trimmed;
+    append_epochs(less_trimmed, 10);
+    less_trimmed->get_history().trim_rows({.result_count = result_count});
+    TestStore lagging;
+    ASSERT_TRUE(copy_snapshot(source, lagging));
+    EXPECT_EQ(lagging.read_format_version(), kGapFormatVersion);
+    TestStore empty;
+    EXPECT_FALSE(copy_snapshot(lagging, empty, /*may_defer_history=*/false));
+    for (int count = 0; count < 3; ++count) ASSERT_TRUE(copy_gap_chunk(source, lagging, Series::kResults));
+    fill_gaps(less_trimmed, lagging);
+    expect_all_request_ids(lagging);
+  }
+}
+
+TEST_F(DeferredHistoryTest, MemberKeepsItsOwnResultsUntilItHasTheWholeArchive) {
+  append_epochs(source, 10);
+  append_epochs(destination, 10);
+  source->get_history().trim_rows({.result_count = 1});
+  TestStore third;
+  append_epochs(third, 10);
+  ASSERT_TRUE(copy_snapshot(source, third));
+  ASSERT_TRUE(copy_gap_chunk(source, destination, Series::kResults));
+  fill_gaps(destination, third);
+  fill_gaps(third, destination);
+  expect_all_request_ids(destination);
+  expect_all_request_ids(third);
+}
+
+TEST_F(DeferredHistoryTest, ArchiveDownloadFinishesWhileItsSenderTrims) {
+  for (int count = 0; count < 100 && destination->get_history().lacks_request_ids(); ++count) {
+    if (count % 3 == 0) {
+      append_epochs(source, 1);
+      append_epochs(destination, 1);
+      source->get_history().trim_rows({.result_count = 6});
+    }
+    ASSERT_TRUE(copy_gap_chunk(source, destination, Series::kResults));
+  }
+  ASSERT_FALSE(destination->get_history().lacks_request_ids());
+  fill_gaps(source, destination);
+  expect_all_request_ids(destination);
 }
 
 TEST_F(DeferredHistoryTest, LookupFailsUnlessTheDeferredArchiveHasTheResult) {
   source->get_history().trim_rows({.result_count = 1});
   TestStore lagging;
   ASSERT_TRUE(copy_snapshot(source, lagging));
-  ASSERT_FALSE(lagging->get_history().has_gap(Series::kResults));
+  ASSERT_TRUE(copy_gap_chunk(source, lagging, Series::kResults));
   pb::ReplicaRequest request;
   request.mutable_get_result()->set_principal("ann");
   for (uint64_t index = 1; index <= lagging->get_state().installed_command_index(); ++index) {
@@ -199,7 +247,7 @@ TEST_F(DeferredHistoryTest, TakesNoRowsFromAnotherHistory) {
     TestStore other;
     for (int count = 0; count < block_count; ++count) other.append_block("bob", 1);
     fill_gaps(other, destination);
-    EXPECT_EQ(get_first_gap(destination->get_history().get_range(Series::kResults)).first(), 3);
+    EXPECT_EQ(get_last_gap(destination->get_history().get_range(Series::kResults)).first(), 3);
   }
 }
 

@@ -94,7 +94,6 @@ TEST_F(TransferTest, ContinuesASnapshotWhenEveryRequestIsRepeated) {
   FAIL() << "the snapshot restarts";
 }
 
-// Expected failure: the state follows only the last history row, and a chunk has at most 2 MiB of rows.
 TEST_F(TransferTest, FinishesWhileTheHistoryGrowsByMoreThanAChunkInEachRoundTrip) {
   // These results cannot be deferred, and do not fit into the first chunk.
   for (int index = 0; index < 1100; ++index) source.append_block("ann", 1);
@@ -114,9 +113,21 @@ TEST_F(TransferTest, FinishesWhileTheHistoryGrowsByMoreThanAChunkInEachRoundTrip
     }
     return false;
   };
-  const bool is_complete = run_round_trips(8, 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
-  EXPECT_TRUE(is_complete || run_round_trips(20, 1));
+  EXPECT_TRUE(run_round_trips(8, 10));
+}
+
+TEST_F(TransferTest, OmitsOnlyAModuleThatTheReceiverHas) {
+  source.install_write(kModuleCodeKey, "new");
+  append_epochs(source, 1);
+  for (const std::string_view own_module : {"", "old", "new"}) {
+    TransferReceiver receiver({}, 1, own_module);
+    const auto chunk =
+        TransferSender().make_chunk(receiver.make_request(), *source, [] { return pb::PaxosCheckpoint(); });
+    EXPECT_EQ(chunk->omits_module(), own_module == "new");
+    const auto completion = receiver.add_chunk(*chunk, [](auto&&...) {})->value_or(TransferReceiver::Completion());
+    EXPECT_EQ(to_view(completion.snapshot.sealed.records.get_section_digest(Section::kSystem)),
+              source->get_state().system_digest());
+  }
 }
 
 TEST_F(TransferTest, RefusesAStateThatIsOlderThanTheReceivedRows) {
