@@ -11,7 +11,9 @@ Found by a model testing recovery.
 recorded member.
 
 Asking every configured member with a higher id was rejected. That member may have been added and removed since, and after
-a restore it would offer the old history. A list that shows only additions therefore still needs one recorded member to run.
+a restore it would offer the old history. `members.bin` therefore also has the highest removed id, and the
+configured members above it are asked. They count as learners, because a larger seed majority would hide a loss of data.
+A file that release 0.4 or a restore wrote lacks that id until the member has had quorum, and adds no member.
 
 **Test.** `test_empty_member_recovers_from_the_replacements_in_its_updated_config` in `tests/integration/test_member_files.py`.
-`test_empty_member_recovers_from_the_additions_in_its_updated_config` is an expected failure.
+`test_empty_member_recovers_from_the_additions_in_its_updated_config` and `SeedMembersTest` cover additions.

@@ -39,8 +39,22 @@ The second fix was first a mark far ahead of the true one. A model that tested i
 
 The copy now stores only that it has lost data, and its process never finishes a recovery.
 
-What old copies acknowledge before any successor reaches them is still lost. Their disks and messages are then those of a
-cluster that was never moved, so no rule on their side can differ.
+A model that followed a lead found that a majority without the new `denied_keys.txt` admitted an old copy that no notice
+reached. It recovered, and displaced its successor. A member now sends its deny list on each connection. While it stays
+connected, its peers refuse those keys under its id, and under no other.
+
+## What cannot be fixed
+
+What old copies acknowledge before any successor reaches them is still lost. Take two runs. In one, a majority is stopped
+and started again, and must then take writes. In the other, it is stopped, its directories are copied, the copies run
+elsewhere, and it is started again without a message from them. Copying changes nothing on the sources, so their disks and
+messages are equal in both runs, and they take writes in both.
+
+Only the copies could therefore refuse, until they get proof that their sources are retired. But release 0.4's runbook runs
+nothing on a source after its stop, and its copies must form a quorum. A stop cannot retire a member either, because it is
+the same stop in both runs. Requiring the proof would break that runbook, and strand the copy of a machine that has died.
+
+## Rejected
 
 A member could instead stop voting when a peer refuses its key. One wrong line in one member's `denied_keys.txt` would then
 stop another member. Marks affect only a disk that really has a successor, and release 0.4 understands them.

@@ -49,6 +49,7 @@ class TlsContext {
 
   // Makes every context of this process log its reloads. The library must not, because the output is the application's.
   static void enable_logging();
+  const std::set<std::string>& get_denied_keys() const { return denied_keys_; }
 
  private:
   void reload_files();

@@ -9,7 +9,6 @@ import pytest
 from harness import wait_until
 from harness.cluster import BINARY_DIRECTORY
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.power_loss import mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, wait_for_warning
 
@@ -101,7 +100,6 @@ def test_member_without_a_store_waits_for_space(create_cluster, tmp_path):
         assert "store_damaged" not in list_warning_codes(member)
 
 
-@mark_known_issue("members.bin takes precedence over a config.toml that shows only additions")
 def test_empty_member_recovers_from_the_additions_in_its_updated_config(create_cluster):
     cluster = create_cluster(member_count=1)
     first = cluster.members[0]
@@ -136,9 +134,5 @@ def test_empty_member_recovers_from_the_additions_in_its_updated_config(create_c
     subprocess.run(command, input=added.get("/v1/status").body, check=True)
 
     failed.start()
-    wait_until(failed.get_status, "the status of the empty member")
-    has_recovered = is_reached_within(lambda: failed.get("/v1/daemons/0").status == 200, 5)
-    first.start()
     cluster.wait_for_leader()
     assert list_daemon_ids(failed) == [0]
-    check_promise(has_recovered, "the empty member waited for member 1, although three of five voters ran")

@@ -148,3 +148,25 @@ def test_member_that_admits_old_copies_does_not_make_their_successors_suspect(cr
     )
     cluster.kill_nodes(sources)
     create_daemons(cluster, [1])
+
+
+def test_majority_without_the_deny_list_refuses_an_old_copy_that_no_notice_reaches(create_cluster):
+    cluster = create_cluster(member_count=3)
+    create_daemons(cluster, [0])
+    cluster.wait_for_convergence()
+    successor, *unmoved_members = cluster.members
+    (source,) = move_by_copy(cluster, [successor])
+    cluster.kill_nodes()
+    for member in cluster.members:
+        (member.directory / "former_addresses.txt").unlink()
+    for member in unmoved_members:
+        (member.directory / "denied_keys.txt").unlink()
+    cluster.start()
+    log_size = successor.log_file.stat().st_size
+    source.start()
+    wait_until(lambda: read_replica_status(source), "a status of the old copy")
+    assert not is_reached_within(
+        lambda: SUSPECT_FIELD in successor.log_file.read_text()[log_size:] or read_replica_status(source).quorum,
+        timeout_s=2,
+    )
+    create_daemons(cluster, [1])

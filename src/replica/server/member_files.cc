@@ -22,10 +22,10 @@ std::string add_checksum(std::string_view members) {
   return fmt::format("{}{}{}", kChecksumHeader, to_view(compute_sha256({members})), members);
 }
 
-std::optional<pb::PaxosConfiguration> parse_members_file(const std::string& contents) {
+std::optional<pb::RecordedMembers> parse_members_file(const std::string& contents) {
   const bool has_checksum = !contents.starts_with(kMemberTag);
   const std::string members = contents.substr(has_checksum ? std::min(contents.size(), add_checksum("").size()) : 0);
-  pb::PaxosConfiguration configuration;
+  pb::RecordedMembers configuration;
   if ((has_checksum && add_checksum(members) != contents) || !configuration.ParseFromString(members))
     return std::nullopt;
   return configuration;
@@ -57,33 +57,50 @@ pb::PaxosConfiguration get_configured_members(const NodeConfig& config) {
   return configuration;
 }
 
-std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& config) {
+std::optional<pb::RecordedMembers> read_recorded_members(const NodeConfig& config) {
   const std::filesystem::path file = get_members_file(config);
   if (!std::filesystem::exists(file)) return std::nullopt;
   const std::optional<std::string> contents = read_unless_unreadable(file);
   if (auto configuration = parse_members_file(contents.value_or(""))) return configuration;
   spdlog::warn("members_file_damaged file={}", file.string());
-  return get_configured_members(config);
+  pb::RecordedMembers record;
+  *record.mutable_members() = get_configured_members(config).members();
+  return record;
 }
 
 pb::PaxosConfiguration select_seed_members(const NodeConfig& config,
-                                           const std::optional<pb::PaxosConfiguration>& recorded_members) {
+                                           const std::optional<pb::RecordedMembers>& recorded_members) {
   if (!recorded_members) return get_configured_members(config);
   // Ids increase, so a list with a higher id was written after every recorded member's addition. If it lacks one, it
-  // follows a removal that the record precedes. A higher id alone may be that of a removed member, which can offer the
-  // history from before a restore.
+  // follows a removal that the record precedes.
   const auto is_older = [&](const pb::PaxosMember& member) {
     return config.members.upper_bound(member.id()) != config.members.end();
   };
   const auto is_removed = [&](const pb::PaxosMember& member) { return !config.members.contains(member.id()); };
   const auto& members = recorded_members->members();
-  const bool is_outdated = std::ranges::all_of(members, is_older) && std::ranges::any_of(members, is_removed);
-  return is_outdated ? get_configured_members(config) : *recorded_members;
+  const bool has_later_member = std::ranges::all_of(members, is_older);
+  if (has_later_member && std::ranges::any_of(members, is_removed)) return get_configured_members(config);
+  pb::PaxosConfiguration configuration;
+  *configuration.mutable_members() = members;
+  if (!has_later_member || !recorded_members->has_highest_removed_id()) return configuration;
+  // A removed member can offer the history from before a restore. The later ones are learners here, so that they are
+  // asked, but do not change the majority by which a loss of data is judged.
+  MemberId highest_id = recorded_members->highest_removed_id();
+  for (const pb::PaxosMember& member : members) highest_id = std::max<MemberId>(highest_id, member.id());
+  for (const pb::PaxosConfiguration configured = get_configured_members(config);
+       const auto& member : configured.members()) {
+    if (member.id() > highest_id) (*configuration.add_members() = member).set_learner(true);
+  }
+  return configuration;
 }
 
-void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members) {
+void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members,
+                    std::optional<MemberId> highest_removed_id) {
+  pb::RecordedMembers record;
+  *record.mutable_members() = members.members();
+  if (highest_removed_id) record.set_highest_removed_id(*highest_removed_id);
   const std::filesystem::path file = get_members_file(config);
-  const std::string contents = add_checksum(members.SerializeAsString());
+  const std::string contents = add_checksum(record.SerializeAsString());
   if (!std::filesystem::exists(file) || read_unless_unreadable(file) != contents) os::write_file(file, contents);
 }
 

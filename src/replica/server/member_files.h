@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/config.h"
-#include "protocol/paxos.pb.h"
+#include "protocol/peer.pb.h"
 #include "store/data_directory.h"
 
 // What a member keeps beside its configuration file, where the loss or the restore of data/ does not affect it.
@@ -12,10 +12,11 @@ store::DataDirectory get_data_directory(const NodeConfig& config);
 // The members in the configuration file, without this one if it joins a running cluster.
 pb::PaxosConfiguration get_configured_members(const NodeConfig& config);
 // Returns nullopt if this member has never held an epoch, and the configured members if the record is damaged.
-std::optional<pb::PaxosConfiguration> read_recorded_members(const NodeConfig& config);
-// Returns the members to recover from: `recorded_members`, unless the configuration file shows a later replacement.
+std::optional<pb::RecordedMembers> read_recorded_members(const NodeConfig& config);
+// Returns the members to recover from: `recorded_members`, with the later changes that the configuration file shows.
 pb::PaxosConfiguration select_seed_members(const NodeConfig& config,
-                                           const std::optional<pb::PaxosConfiguration>& recorded_members);
-void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members);
+                                           const std::optional<pb::RecordedMembers>& recorded_members);
+void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members,
+                    std::optional<MemberId> highest_removed_id = std::nullopt);
 
 }  // namespace clustermap::replica

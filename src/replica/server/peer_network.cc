@@ -40,18 +40,43 @@ void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoin
             if (parse_member_name(name) != peer_id) {
               return close_outbound(peer_id, "its certificate has the name " + name, kRefusedReconnectDelay);
             }
-            if (const Status status = handlers_.check_peer(peer.outbound->get_peer()); !status) {
+            if (const Status status = check_peer(peer_id, peer.outbound->get_peer()); !status) {
               return close_outbound(peer_id, status.error().message, kRefusedReconnectDelay);
             }
             peer.is_outbound_open = true;
             peer.outbound->send_message(make_hello(config_.cluster_id, pb::ROLE_REPLICA));
+            send_denied_keys(*peer.outbound);
           },
       .on_partial_frame = [this, peer_id] { handlers_.on_partial_message(peer_id); },
   });
 }
 
+Status PeerNetwork::check_peer(MemberId peer_id, const net::PeerIdentity& identity) const {
+  const auto peer = peers_.find(peer_id);
+  if (peer != peers_.end() && std::ranges::count(peer->second.denied_keys.key_sha256s(), identity.key_sha256) > 0) {
+    return Error{ErrorCode::kRevoked,
+                 fmt::format("member {} has denied its former key {}", peer_id, identity.key_sha256)};
+  }
+  return handlers_.check_peer(identity);
+}
+
+void PeerNetwork::send_denied_keys(net::Connection& connection) const {
+  pb::PeerMessage message;
+  for (const std::string& key : tls_context_.get_denied_keys()) {
+    if (key != tls_context_.get_own_identity().key_sha256) message.mutable_denied_keys()->add_key_sha256s(key);
+  }
+  if (message.has_denied_keys()) connection.send_message(message);
+}
+
+void PeerNetwork::handle_disconnection(MemberId peer_id) {
+  peers_[peer_id].denied_keys.Clear();
+  handlers_.on_disconnection(peer_id);
+}
+
 void PeerNetwork::adopt_channel(std::unique_ptr<Channel> channel) {
   const MemberId peer_id = parse_member_name(channel->connection->get_peer_name());
+  if (!check_peer(peer_id, channel->connection->get_peer())) return;
+  send_denied_keys(*channel->connection);
   channel->on_frame = [this, peer_id](std::string_view payload) { handle_frame(peer_id, payload); };
   channel->on_close = [this, peer_id] { close_inbound(peer_id); };
   channel->on_partial_frame = [this, peer_id] { handlers_.on_partial_message(peer_id); };
@@ -60,10 +85,10 @@ void PeerNetwork::adopt_channel(std::unique_ptr<Channel> channel) {
 
 void PeerNetwork::close_revoked_connections() {
   for (const auto& [peer_id, peer] : peers_) {
-    if (peer.inbound && !handlers_.check_peer(peer.inbound->connection->get_peer())) close_inbound(peer_id);
+    if (peer.inbound && !check_peer(peer_id, peer.inbound->connection->get_peer())) close_inbound(peer_id);
     if (!peer.is_outbound_open) continue;
     // The peer may already have a new certificate.
-    const Status status = handlers_.check_peer(peer.outbound->get_peer());
+    const Status status = check_peer(peer_id, peer.outbound->get_peer());
     if (!status) close_outbound(peer_id, status.error().message, {});
   }
 }
@@ -76,13 +101,13 @@ void PeerNetwork::close_outbound(MemberId peer_id, const std::string& reason, ne
   peer.outbound.reset();
   if (!peer.is_outbound_open) peer.prefers_replicated_address = !peer.prefers_replicated_address;
   peer.next_connect_time = net::Clock::now() + retry_delay;
-  if (std::exchange(peer.is_outbound_open, false) && !peer.inbound) handlers_.on_disconnection(peer_id);
+  if (std::exchange(peer.is_outbound_open, false) && !peer.inbound) handle_disconnection(peer_id);
 }
 
 void PeerNetwork::close_inbound(MemberId peer_id) {
   Peer& peer = peers_[peer_id];
   peer.inbound.reset();
-  if (!peer.is_outbound_open) handlers_.on_disconnection(peer_id);
+  if (!peer.is_outbound_open) handle_disconnection(peer_id);
 }
 
 void PeerNetwork::handle_frame(MemberId peer_id, std::string_view payload) {
@@ -92,6 +117,9 @@ void PeerNetwork::handle_frame(MemberId peer_id, std::string_view payload) {
     close_inbound(peer_id);
   } else if (message.has_hello_refusal()) {
     close_outbound(peer_id, "it refused this member: " + message.hello_refusal().message(), kRefusedReconnectDelay);
+  } else if (message.has_denied_keys()) {
+    peers_[peer_id].denied_keys = message.denied_keys();
+    close_revoked_connections();
   } else {
     handlers_.on_message(peer_id, std::move(message));
   }

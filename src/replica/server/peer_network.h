@@ -37,9 +37,15 @@ class PeerNetwork {
     std::unique_ptr<Channel> inbound;
     net::Clock::time_point next_connect_time;
     std::string last_error;
+    pb::DeniedKeys denied_keys;  // From the peer's own deny list, while it is connected.
   };
 
   void connect_to_peer(MemberId peer_id, const net::Endpoint& endpoint);
+  // Also refuses the old copy of a moved member whose successor is connected, even if this member has not denied its
+  // key.
+  Status check_peer(MemberId peer_id, const net::PeerIdentity& identity) const;
+  void send_denied_keys(net::Connection& connection) const;
+  void handle_disconnection(MemberId peer_id);
   void close_outbound(MemberId peer_id, const std::string& reason, net::Clock::duration retry_delay);
   void close_inbound(MemberId peer_id);
   void handle_frame(MemberId peer_id, std::string_view payload);

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr auto kTickInterval = 10ms;
 constexpr auto kStatusInterval = 200ms;
 constexpr auto kShutdownTimeout = 1s;
+constexpr auto kMembersWriteTimeout = 100ms;
 constexpr uint64_t kLowDiskBytes = 1 << 30;
 
 NodeOptions add_disk_verdict(NodeOptions options, const store::DiskDatabase& database) {
@@ -28,6 +29,7 @@ NodeOptions add_disk_verdict(NodeOptions options, const store::DiskDatabase& dat
 Server::Server(const NodeConfig& config, NodeOptions options)
     : config_(config),
       busy_poll_time_(options.settings.busy_poll_time),
+      may_bootstrap_(!options.bootstrap_writes.writes().empty()),
       tls_context_(config.tls, net::TlsContext::Mode::kVerifyPeer),
       database_(get_data_directory(config), make_database_handlers()),
       node_(add_disk_verdict(std::move(options), database_), database_, *this),
@@ -253,11 +255,23 @@ void Server::publish_status() {
 
 // A member that loses data/ must recover from the current members, not from those in its configuration file.
 void Server::record_configuration() try {
+  if (members_write_.valid()) {
+    if (members_write_.wait_for(0s) != std::future_status::ready) return;
+    members_write_.get();
+  }
   const pb::PaxosConfiguration& configuration = node_.get_core().get_configuration();
-  if (configuration.SerializeAsString() == recorded_configuration_) return;
-  record_members(config_, configuration);
-  recorded_configuration_ = configuration.SerializeAsString();
+  const auto& removed_ids = node_.get_store().get_state().removed_member_ids();
+  const MemberId highest_removed_id = removed_ids.empty() ? 0 : std::ranges::max(removed_ids);
+  const std::string record = store::encode_number(highest_removed_id) + configuration.SerializeAsString();
+  if (std::exchange(recorded_configuration_, record) == record) return;
+  members_write_ =
+      std::async(std::launch::async, record_members, std::cref(config_), configuration, highest_removed_id);
+  // Without the file, a cluster that loses its disks would bootstrap again. A later write precedes the next status
+  // unless the disk stalls.
+  if (std::exchange(may_bootstrap_, false)) members_write_.wait();
+  members_write_.wait_for(kMembersWriteTimeout);
 } catch (const std::system_error& error) {
+  recorded_configuration_.clear();
   spdlog::error("members_not_recorded error={}", error.what());
 }
 

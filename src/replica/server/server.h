@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "replica/server/old_copy_notifier.h"
 #include "replica/server/revocations.h"
 #include "replica/server/role_service.h"
@@ -56,6 +58,7 @@ class Server final : private Host {
 
   const NodeConfig& config_;
   const Duration busy_poll_time_;
+  bool may_bootstrap_;  // members.bin has not been written yet.
   net::EventLoop loop_;
   net::TlsContext tls_context_;
   store::DiskDatabase database_;
@@ -81,6 +84,7 @@ class Server final : private Host {
   std::tuple<bool, bool, MemberId> published_status_;  // Quorum, suspicion and leader.
   std::string published_configuration_;                // Members and active module.
   std::string recorded_configuration_;
+  std::future<void> members_write_;
   std::optional<net::Clock::time_point> shutdown_deadline_;
   bool is_transferring_ = false;
 };
