@@ -20,8 +20,13 @@ One read that stalled still caused an election. The roles' reads of results and 
 relays, each on a snapshot of the ranges and of the unwritten batches. If a read fails there, the loop repeats it, because
 only the current ranges tell a trimmed row from a missing one.
 
-The lookup of a request id, trimming, the catch-up of a member's relay, snapshots and backups still read on the loop. For the
-first, an election is the remedy: a leader that cannot look up ids cannot admit commands. The others were not moved.
+Trimming, the catch-up of a member's relay, snapshots and backups now read on threads too. The loop applies a trimming plan
+unless a snapshot was installed meanwhile. It completes a transfer chunk with the rows that were appended during the read, which
+are in memory, and with the state. A thread also writes `members.bin`. The loop waits 100 ms for it, and without limit only for
+the first file of a member that could bootstrap.
+
+The lookup of a request id still reads on the loop, and so does a member that downloads its history. For the former, an election
+is the remedy: a leader that cannot look up ids cannot admit commands.
 
 ## Cost
 
@@ -29,5 +34,5 @@ Shorter pages from a slow disk, and one `getrusage` for each page. Two thread wa
 
 ## Test
 
-`tests/unit/store/history_page_test.cc`, and `tests/integration/test_stalled_history_read.py`, whose case of a backup is an
-expected failure.
+`tests/unit/store/history_page_test.cc`, and `tests/integration/test_stalled_history_read.py`, whose case of a request id is an
+expected failure. No test stalls trimming, a relay's catch-up or `members.bin`.

@@ -4,6 +4,7 @@
 #include "protocol/epoch_codec.h"
 #include "protocol/peer.pb.h"
 #include "protocol/worker.pb.h"
+#include "store/history.h"
 
 namespace clustermap::replica {
 
@@ -15,6 +16,9 @@ enum class Stage : uint8_t {
   kChosen,  // Durable on a majority. After a power loss, this member may have an older state until it has quorum.
   kSynced,  // Also durable on this member, which therefore never has an older state at this stage.
 };
+
+// Must use nothing but its argument and its own captured values, because another thread may call it.
+using HistoryReader = std::function<void(const store::History&)>;
 
 // The outputs of a Node, other than its disk writes. No method may call back into the Node's non-const methods.
 class Host {
@@ -30,6 +34,14 @@ class Host {
 
   // Sends the queued messages, invocations and publications now, because other work follows that nobody waits for.
   virtual void flush_output() {}
+
+  // Calls `reader` with `history` or a later state of it, and then `on_done`. A host that does so later, to keep a
+  // stalled disk from stalling the Node, must then call Node::flush_effects().
+  virtual void read_history(const store::History& history, const HistoryReader& reader,
+                            const std::function<void()>& on_done) {
+    reader(history);
+    on_done();
+  }
 
   // These have the contracts of the WorkerClient methods of the same names.
   virtual void invoke(pb::Invocation invocation) = 0;

@@ -440,17 +440,25 @@ void Node::send_member_status() {
   if (std::exchange(index_at_last_status_, installed_index) == installed_index) command_runner_.repeat_reports();
 }
 
+void Node::start_trimming() {
+  store::Retention retention = options_.settings.retention;
+  if (context_.now < needed_epoch_time_ + kNeededEpochLifetime) retention.oldest_needed_epoch = oldest_needed_epoch_;
+  next_trim_time_ = Duration::max();
+  const auto plan = std::make_shared<store::TrimPlan>();
+  host_.read_history(
+      store_.get_history(),
+      [plan, retention](const store::History& history) { *plan = history.plan_trimming(retention); },
+      [this, plan] {
+        store::History& history = store_.get_history();
+        history.apply_trim_plan(*plan);
+        is_state_changed_ = true;
+        next_trim_time_ = context_.now + (history.has_results_to_trim() ? kTrimStepInterval : kTrimInterval);
+      });
+}
+
 void Node::submit_writes() {
-  if (std::exchange(is_state_changed_, false)) {
-    if (context_.now >= next_trim_time_) {
-      store::Retention retention = options_.settings.retention;
-      if (context_.now < needed_epoch_time_ + kNeededEpochLifetime)
-        retention.oldest_needed_epoch = oldest_needed_epoch_;
-      store_.get_history().trim_rows(retention);
-      next_trim_time_ = context_.now + (store_.get_history().has_results_to_trim() ? kTrimStepInterval : kTrimInterval);
-    }
-    store_.write_state();
-  }
+  if (is_state_changed_ && context_.now >= next_trim_time_) start_trimming();
+  if (std::exchange(is_state_changed_, false)) store_.write_state();
   buffer_.submit_batch();
   if (const paxos::LogIndex index = snapshots_.get_releasable_index(); index > released_index_) {
     released_index_ = index;
@@ -463,10 +471,6 @@ std::optional<Duration> Node::get_flush_delay() const {
   const auto due_time = leader_->get_proposer().get_next_proposal_time();
   const auto notice_delay = core_->get_notice_delay();
   return due_time ? std::min(*due_time - context_.now, notice_delay.value_or(Duration::max())) : notice_delay;
-}
-
-pb::EncodedEpochsEvent::Epochs Node::read_epochs(Stage stage, const pb::HistoryQuery& query) const {
-  return read_epoch_page(store_.get_history(), query, get_published_state(stage).epoch);
 }
 
 pb::EncodedEpochsEvent::Epochs read_epoch_page(const store::History& history, const pb::HistoryQuery& query,

@@ -76,8 +76,6 @@ class Node {
   const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
     return (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_).get_state();
   }
-  // Answers up to the published epoch.
-  pb::EncodedEpochsEvent::Epochs read_epochs(Stage stage, const pb::HistoryQuery& query) const;
   // See store::Retention. It expires unless it is repeated.
   void set_oldest_needed_epoch(EpochNumber epoch);
   const store::StateStore& get_store() const { return store_; }
@@ -111,6 +109,7 @@ class Node {
   void report_results();
   void update_quorum();
   void send_member_status();
+  void start_trimming();
   void submit_writes();
 
   pb::MemberStatus make_member_status() const;

@@ -14,10 +14,10 @@ constexpr uint64_t kMaxRetainedBytesPerUpload = 256 << 20;
 
 }  // namespace
 
-Result<pb::TransferChunk> SnapshotExchange::make_chunk(store::TransferSender& sender,
-                                                       const pb::TransferRequest& request) const {
-  return sender.make_chunk(request, store_,
-                           [&] { return context_.core.make_checkpoint(store_.get_state().applied_index()); });
+Result<pb::TransferChunk> SnapshotExchange::finish_chunk(store::TransferSender& sender,
+                                                         const pb::TransferRequest& request) const {
+  return sender.finish_chunk(request, store_,
+                             [&] { return context_.core.make_checkpoint(store_.get_state().applied_index()); });
 }
 
 uint64_t SnapshotExchange::count_history_bytes() const {
@@ -30,6 +30,7 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
   pb::PeerMessage message;
   handle_keepalive(receiver_id);
   if (const auto upload = uploads_.find(receiver_id); upload != uploads_.end()) {
+    if (upload->second.is_reading) return;
     if (auto fragment = upload->second.splitter.find_next_fragment(request)) {
       *message.mutable_transfer_chunk() = std::move(*fragment);
       return context_.host.send_to_peer(receiver_id, message);
@@ -43,12 +44,22 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
   }
   // A majority has applied every result but the latest ones, which may therefore exist on too few other members.
   // The factors cover the reserves and the exempt commands of AdmissionQueue.
-  const store::TransferSender new_sender(2 * context_.settings.max_unresolved_commands,
-                                         6 * context_.settings.max_unresolved_bytes);
+  const auto new_sender = std::make_shared<store::TransferSender>(2 * context_.settings.max_unresolved_commands,
+                                                                  6 * context_.settings.max_unresolved_bytes);
   if (!request.end_rows().empty()) uploads_.erase(receiver_id);
   Upload& upload = uploads_.try_emplace(receiver_id, new_sender).first->second;
   upload.request_time = context_.now;
-  auto chunk = make_chunk(upload.sender, request);
+  upload.is_reading = true;
+  context_.host.read_history(store_.get_history(),
+                             std::bind_front(&store::TransferSender::prepare_chunk, upload.sender, request),
+                             [this, receiver_id, request] { send_chunk(receiver_id, request); });
+}
+
+void SnapshotExchange::send_chunk(MemberId receiver_id, const pb::TransferRequest& request) {
+  Upload& upload = uploads_.at(receiver_id);
+  upload.is_reading = false;
+  auto chunk = finish_chunk(*upload.sender, request);
+  pb::PeerMessage message;
   if (chunk) {
     if (chunk->has_state()) upload.snapshot_history_bytes = count_history_bytes();
     upload.splitter.split_chunk(request, *chunk);
@@ -68,7 +79,7 @@ paxos::LogIndex SnapshotExchange::get_releasable_index() const {
   paxos::LogIndex index = store_.get_state().applied_index();
   for (const auto& [receiver_id, upload] : uploads_) {
     if (count_history_bytes() - upload.snapshot_history_bytes > kMaxRetainedBytesPerUpload) continue;
-    index = std::min<paxos::LogIndex>(index, upload.sender.get_snapshot_index().value_or(index));
+    index = std::min<paxos::LogIndex>(index, upload.sender->get_snapshot_index().value_or(index));
   }
   return index;
 }
@@ -138,8 +149,9 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
 }
 
 void SnapshotExchange::continue_transfers(size_t unwritten_bytes, bool is_publication_backlogged) {
-  std::erase_if(uploads_,
-                [&](const auto& upload) { return context_.now - upload.second.request_time >= kIdleTimeout; });
+  std::erase_if(uploads_, [&](const auto& upload) {
+    return !upload.second.is_reading && context_.now - upload.second.request_time >= kIdleTimeout;
+  });
   std::erase_if(refusal_times_, [&](const auto& refusal) { return context_.now - refusal.second >= kIdleTimeout; });
   if (download_ && context_.now - download_->activity_time >= kIdleTimeout) download_.reset();
   if (unwritten_bytes > kMaxUnwrittenBytes || is_publication_backlogged) return backfill_.restart_gap_timeout();

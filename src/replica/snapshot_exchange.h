@@ -26,7 +26,8 @@ class SnapshotExchange {
   // Requests the next chunk and ends idle transfers. `unwritten_bytes` is the backlog of this member's disk.
   void continue_transfers(size_t unwritten_bytes, bool is_publication_backlogged);
 
-  Result<pb::TransferChunk> make_chunk(store::TransferSender& sender, const pb::TransferRequest& request) const;
+  // Call after TransferSender::prepare_chunk().
+  Result<pb::TransferChunk> finish_chunk(store::TransferSender& sender, const pb::TransferRequest& request) const;
   // The receivers of this member's snapshots will need the log after this index.
   paxos::LogIndex get_releasable_index() const;
   bool is_receiving() const { return download_.has_value(); }
@@ -35,10 +36,11 @@ class SnapshotExchange {
 
  private:
   struct Upload {
-    store::TransferSender sender;
+    std::shared_ptr<store::TransferSender> sender;
     Duration request_time{};
     uint64_t snapshot_history_bytes = 0;  // count_history_bytes() when the snapshot was taken.
     ChunkSplitter splitter{};
+    bool is_reading = false;  // Host::read_history() is preparing a chunk.
   };
   struct Download {
     store::TransferReceiver receiver;
@@ -53,6 +55,7 @@ class SnapshotExchange {
 
   // Returns `preferred_id` unless it has refused recently, and otherwise the most advanced peer that has not, or 0.
   MemberId select_sender(MemberId preferred_id) const;
+  void send_chunk(MemberId receiver_id, const pb::TransferRequest& request);
   void request_chunk();
   // All bytes that were ever appended to the commands and the epochs, which approximates those of the log.
   uint64_t count_history_bytes() const;

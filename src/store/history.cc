@@ -263,39 +263,50 @@ uint64_t History::find_first_retained_epoch_row(const Retention& retention) cons
   return std::min(first_row, std::max(needed_row, find_first_row(2)));
 }
 
-uint64_t History::archive_blocks(uint64_t archive_days) {
-  const pb::SeriesRange& range = get_range(Series::kResults);
-  if (!has_results_to_trim()) return range.first();
-  const auto last_block = read_message<pb::ResultBlock>(Series::kResults, range.end() - 1);
-  archive_.expire_results(last_block.results(0).timestamp_ms(), archive_days);
+std::vector<pb::ResultBlock> History::read_oldest_blocks(uint64_t end_block) const {
+  std::vector<pb::ResultBlock> blocks;
   const PageTimer timer = start_page_timer();
-  uint64_t block_number = range.first();
-  for (int result_count = 0; block_number < trim_end_block_ && result_count < kMaxArchivedResultCount;) {
-    const auto block = read_message<pb::ResultBlock>(Series::kResults, block_number++);
+  uint64_t block_number = get_range(Series::kResults).first();
+  for (int result_count = 0; block_number < end_block && result_count < kMaxArchivedResultCount;) {
+    result_count += blocks.emplace_back(read_message<pb::ResultBlock>(Series::kResults, block_number++)).results_size();
+    if (timer.has_expired()) break;
+  }
+  return blocks;
+}
+
+TrimPlan History::plan_trimming(const Retention& retention) const {
+  TrimPlan plan;
+  if (has_gaps()) return plan;
+  const pb::SeriesRange& range = get_range(Series::kResults);
+  plan.end_block = has_results_to_trim() ? trim_end_block_ : find_first_retained_block(retention);
+  plan.archived_blocks = read_oldest_blocks(plan.end_block);
+  plan.archive_days = retention.archive_days;
+  const uint64_t first_block = range.first() + plan.archived_blocks.size();
+  uint64_t first_batch = find_first_retained_row(Series::kCommands, retention.command_bytes);
+  if (first_block > range.first()) {
+    first_batch = std::max(first_batch, read_message<pb::ResultBlock>(Series::kResults, first_block).batch_numbers(0));
+    plan.latest_result_ms = read_message<pb::ResultBlock>(Series::kResults, range.end() - 1).results(0).timestamp_ms();
+  }
+  plan.first_rows = {std::min(first_batch, state_.first_unresolved_batch()), first_block,
+                     find_first_retained_epoch_row(retention),
+                     find_first_retained_row(Series::kReproducers, retention.command_bytes / 8)};
+  return plan;
+}
+
+void History::apply_trim_plan(const TrimPlan& plan) {
+  const uint64_t first_block = plan.first_rows.at(static_cast<size_t>(Series::kResults));
+  // A snapshot may have been installed since the plan was made.
+  if (has_gaps() || get_range(Series::kResults).first() + plan.archived_blocks.size() != first_block) return;
+  trim_end_block_ = plan.end_block;
+  if (!plan.archived_blocks.empty()) archive_.expire_results(plan.latest_result_ms, plan.archive_days);
+  for (const pb::ResultBlock& block : plan.archived_blocks) {
     for (const pb::CommandResult& result : block.results()) {
       if (result.request_id().empty() || is_built_in(result.principal())) continue;
       archive_.add_result(make_request_key(result.principal(), result.request_id()), result);
     }
-    result_count += block.results_size();
-    if (timer.has_expired()) break;
   }
-  return block_number;
-}
-
-void History::trim_rows(const Retention& retention) {
-  if (has_gaps()) return;
-  if (!has_results_to_trim()) trim_end_block_ = find_first_retained_block(retention);
-  const uint64_t first_block = archive_blocks(retention.archive_days);
-  uint64_t first_batch = find_first_retained_row(Series::kCommands, retention.command_bytes);
-  if (first_block > get_range(Series::kResults).first()) {
-    first_batch = std::max(first_batch, read_message<pb::ResultBlock>(Series::kResults, first_block).batch_numbers(0));
-  }
-  discard_rows_before(Series::kResults, first_block);
   buffer_.set_first_retained_block(first_block);
-  discard_rows_before(Series::kCommands, std::min(first_batch, state_.first_unresolved_batch()));
-
-  discard_rows_before(Series::kReproducers, find_first_retained_row(Series::kReproducers, retention.command_bytes / 8));
-  discard_rows_before(Series::kEpochs, find_first_retained_epoch_row(retention));
+  for (const Series series : kAllSeries) discard_rows_before(series, plan.first_rows.at(static_cast<size_t>(series)));
 }
 
 void History::discard_rows_before(Series series, uint64_t row_number) {

@@ -31,6 +31,14 @@ struct Retention {
   EpochNumber oldest_needed_epoch = UINT64_MAX;
 };
 
+struct TrimPlan {
+  std::array<uint64_t, kAllSeries.size()> first_rows{};  // To retain.
+  std::vector<pb::ResultBlock> archived_blocks;          // Those right before the first retained one.
+  uint64_t end_block = 0;                                // Further plans archive the blocks up to here.
+  int64_t latest_result_ms = 0;
+  uint64_t archive_days = 0;
+};
+
 std::string make_request_key(std::string_view principal, std::string_view request_id);
 // The text that stands for `command` in the audit trail and in the comparison with a retry.
 const std::string& get_audit_body(const pb::Command& command);
@@ -46,8 +54,15 @@ class History {
     WriteBuffer::Snapshot writes;
     pb::ReplicatedState state;
     PageTimer::Limit page_time_limit;
+    uint64_t trim_end_block = 0;
   };
-  Snapshot take_snapshot() const { return {buffer_.take_snapshot(), state_, page_time_limit_}; }
+  // `buffer` holds `snapshot.writes`.
+  History(WriteBuffer& buffer, Snapshot& snapshot)
+      : buffer_(buffer),
+        state_(snapshot.state),
+        trim_end_block_(snapshot.trim_end_block),
+        page_time_limit_(snapshot.page_time_limit) {}
+  Snapshot take_snapshot() const { return {buffer_.take_snapshot(), state_, page_time_limit_, trim_end_block_}; }
 
   // A page of results, epochs or transferred rows ends early once it has waited this long for the disk.
   void set_page_time_limit(PageTimer::Limit limit) { page_time_limit_ = limit; }
@@ -60,7 +75,10 @@ class History {
   // The weight of the row excludes `rewind`, so that it equals the weight which release 0.1 computes.
   void append_epoch(pb::StoredEpoch epoch, const pb::StoredEpoch& rewind);
   // Never trims a command that has no result. Does nothing while a series has a gap.
-  void trim_rows(const Retention& retention);
+  void trim_rows(const Retention& retention) { apply_trim_plan(plan_trimming(retention)); }
+  // The two steps of trim_rows(), of which only the first reads the disk. Rows may be appended between them.
+  TrimPlan plan_trimming(const Retention& retention) const;
+  void apply_trim_plan(const TrimPlan& plan);
   // The last trim_rows() left results to archive, so that it would not occupy the event loop.
   bool has_results_to_trim() const { return get_range(Series::kResults).first() < trim_end_block_; }
   void discard_rows_before(Series series, uint64_t row_number);
@@ -129,8 +147,8 @@ class History {
                     const std::function<bool(const pb::StoredEpoch&)>& visitor) const;
   std::set<std::string> find_dominant_principals(uint64_t result_count) const;
   uint64_t find_first_retained_block(const Retention& retention) const;
-  // Archives the oldest blocks, up to trim_end_block_, and returns the first block that it has not archived.
-  uint64_t archive_blocks(uint64_t archive_days);
+  // Returns a page of the blocks before `end_block`.
+  std::vector<pb::ResultBlock> read_oldest_blocks(uint64_t end_block) const;
   void add_reproducer(const pb::ResultBlock& block, pb::CommandResult& result) const;
   std::optional<uint64_t> seek_block(const pb::ReplicaRequest::ListResults& request, uint64_t block_number) const;
 

@@ -40,10 +40,11 @@ class RowCopier {
         max_bytes_(get_max_chunk_bytes(request, 2 * growth.byte_count)),
         max_row_count_(kMaxChunkRowCount + 2 * growth.row_count) {}
 
-  // Copies the stored rows from rows.first_row() to `end_row` or to a gap. Returns false if they do not all fit.
+  // Copies the stored rows from the end of `rows` to `end_row` or to a gap. Returns false if they do not all fit.
   bool copy_rows(Series series, uint64_t end_row, pb::TransferChunk::Rows& rows) {
     const pb::SeriesRange& range = history_.get_range(series);
-    for (uint64_t number = rows.first_row(); number < end_row && contains_row(range, number); ++number) {
+    for (uint64_t number = rows.first_row() + rows.rows_size(); number < end_row && contains_row(range, number);
+         ++number) {
       if (row_bytes_ >= max_bytes_ || row_count_ == max_row_count_ || (row_count_ > 0 && timer_.has_expired())) {
         return false;
       }
@@ -88,6 +89,30 @@ void add_gap_rows(const pb::TransferRequest& request, const History& history, pb
   }
 }
 
+// Returns true if `chunk` now reaches the end of every series.
+bool add_appended_rows(const History& history, pb::TransferChunk& chunk) {
+  RowCopier copier({}, history);
+  return std::ranges::all_of(kAllSeries, [&](Series series) {
+    pb::TransferChunk::Rows& rows = *chunk.mutable_series(static_cast<int>(series));
+    copier.copy_rows(series, history.get_range(series).end(), rows);
+    return rows.first_row() + rows.rows_size() >= history.get_range(series).end();
+  });
+}
+
+Status check_request(const pb::TransferRequest& request, const History& history) {
+  if (request.next_rows_size() != kAllSeries.size() ||
+      (!request.end_rows().empty() && request.end_rows_size() != kAllSeries.size())) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("next_rows has {} elements and end_rows {}, expected {}", request.next_rows_size(),
+                             request.end_rows_size(), kAllSeries.size())};
+  }
+  if (!history.matches_chain_hash(request.result_block_count(), request.chain_hash())) {
+    return Error{ErrorCode::kHistoryDiverged, fmt::format("the receiver has another chain hash after {} result blocks",
+                                                          request.result_block_count())};
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request, const History& history,
@@ -130,35 +155,35 @@ bool TransferSender::is_repeated(const pb::TransferRequest& request) const {
          std::ranges::equal(request.next_rows(), last_request_.next_rows());
 }
 
-Result<pb::TransferChunk> TransferSender::make_chunk(const pb::TransferRequest& request, const StateStore& store,
-                                                     const CheckpointFactory& make_checkpoint) try {
-  if (request.next_rows_size() != kAllSeries.size() ||
-      (!request.end_rows().empty() && request.end_rows_size() != kAllSeries.size())) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("next_rows has {} elements and end_rows {}, expected {}", request.next_rows_size(),
-                             request.end_rows_size(), kAllSeries.size())};
+bool TransferSender::continues_snapshot(const pb::TransferRequest& request) const {
+  return encoder_ && request.snapshot_id() == snapshot_id_ && request.next_record_chunk() == next_record_chunk_;
+}
+
+void TransferSender::prepare_chunk(const pb::TransferRequest& request, const History& history) {
+  prepared_chunk_.Clear();
+  prepared_chunk_.set_request_number(request.request_number());
+  prepared_chunk_.set_format_version(kFormatVersion);
+  has_all_rows_ = false;
+  if (const Status status = check_request(request, history); !status) {
+    has_all_rows_ = status.error();
+  } else if (!request.end_rows().empty()) {
+    add_gap_rows(request, history, prepared_chunk_);
+  } else if (!is_repeated(request) && !continues_snapshot(request)) {
+    has_all_rows_ = add_history_rows(request, history, prepared_chunk_);
   }
-  if (!store.get_history().matches_chain_hash(request.result_block_count(), request.chain_hash())) {
-    return Error{ErrorCode::kHistoryDiverged, fmt::format("the receiver has another chain hash after {} result blocks",
-                                                          request.result_block_count())};
-  }
-  pb::TransferChunk chunk;
-  chunk.set_request_number(request.request_number());
-  chunk.set_format_version(kFormatVersion);
-  if (!request.end_rows().empty()) {
-    add_gap_rows(request, store.get_history(), chunk);
-    return chunk;
-  }
+}
+
+Result<pb::TransferChunk> TransferSender::finish_chunk(const pb::TransferRequest& request, const StateStore& store,
+                                                       const CheckpointFactory& make_checkpoint) try {
+  if (!has_all_rows_) return has_all_rows_.error();
+  pb::TransferChunk chunk = std::exchange(prepared_chunk_, {});
+  if (!request.end_rows().empty()) return chunk;
   if (is_repeated(request)) {
     last_chunk_.set_request_number(request.request_number());
     return last_chunk_;
   }
-  const bool continues_snapshot =
-      encoder_ && request.snapshot_id() == snapshot_id_ && request.next_record_chunk() == next_record_chunk_;
-  if (!continues_snapshot) {
-    const Result<bool> has_all_rows = add_history_rows(request, store.get_history(), chunk);
-    if (!has_all_rows) return has_all_rows.error();
-    if (!*has_all_rows) return chunk;
+  if (!continues_snapshot(request)) {
+    if (!*has_all_rows_ || !add_appended_rows(store.get_history(), chunk)) return chunk;
     first_required_rows_.reset();
     StateSnapshot snapshot = store.take_snapshot();
     for (pb::SeriesRange& range : *snapshot.state.mutable_series()) range.clear_earlier_rows();

@@ -27,7 +27,15 @@ class TransferSender {
   // Answers a repeated request with the same chunk. Errors: `history_diverged` if the receiver has results that `store`
   // contradicts, and `recovering` if it needs rows from a gap of `store`.
   Result<pb::TransferChunk> make_chunk(const pb::TransferRequest& request, const StateStore& store,
-                                       const CheckpointFactory& make_checkpoint);
+                                       const CheckpointFactory& make_checkpoint) {
+    prepare_chunk(request, store.get_history());
+    return finish_chunk(request, store, make_checkpoint);
+  }
+  // The two steps of make_chunk(). The first reads the disk, and may run on another thread, concurrently with
+  // get_snapshot_index(). The second reads only the rows that were appended since.
+  void prepare_chunk(const pb::TransferRequest& request, const History& history);
+  Result<pb::TransferChunk> finish_chunk(const pb::TransferRequest& request, const StateStore& store,
+                                         const CheckpointFactory& make_checkpoint);
   // The applied index of the state that is being sent, after which the receiver will need the log.
   std::optional<uint64_t> get_snapshot_index() const { return snapshot_index_; }
 
@@ -35,7 +43,10 @@ class TransferSender {
   // Returns true if `chunk` now reaches the end of every series, and of the archive unless that is deferred.
   Result<bool> add_history_rows(const pb::TransferRequest& request, const History& history, pb::TransferChunk& chunk);
   bool is_repeated(const pb::TransferRequest& request) const;
+  bool continues_snapshot(const pb::TransferRequest& request) const;
 
+  pb::TransferChunk prepared_chunk_;
+  Result<bool> has_all_rows_ = false;  // Of `prepared_chunk_`, as add_history_rows() returns it.
   uint64_t required_result_count_ = UINT64_MAX;
   uint64_t required_command_bytes_ = UINT64_MAX;
   // For each series, the end of the rows that the next snapshot defers. It stays fixed, or each chunk could add a gap.

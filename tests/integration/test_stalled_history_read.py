@@ -1,5 +1,7 @@
 """One read of history stalls on the leader's disk."""
 
+import contextlib
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -19,16 +21,36 @@ def save_backup(member):
     member.cluster.run_program("backup", "save", "--config", member.config_file, member.cluster.directory / "backup")
 
 
+def send_snapshot(member):
+    receiver = member.cluster.members[2]
+    receiver.kill()
+    shutil.rmtree(receiver.data_directory)
+    receiver.start()
+    wait_until(lambda: "snapshot_installed" in receiver.log_file.read_text(), "the snapshot")
+
+
+def retry_command(member):
+    with contextlib.suppress(OSError):
+        member.send_command(make_daemon_command(1), request_id="batch-0")
+
+
 @pytest.mark.parametrize(
     "read_history",
-    [read_audit_trail, pytest.param(save_backup, marks=mark_known_issue("a backup is read on the event loop"))],
+    [
+        read_audit_trail,
+        save_backup,
+        send_snapshot,
+        pytest.param(retry_command, marks=mark_known_issue("a request id is looked up on the event loop")),
+    ],
 )
 def test_stalled_history_read_causes_no_election(create_cluster, tmp_path, read_history):
-    cluster = create_cluster(member_count=3, settings={"replica": {"election_timeout_ms": 4000}})
+    settings = {"election_timeout_ms": 4000, "retained_log_bytes": 2000}
+    cluster = create_cluster(member_count=3, settings={"replica": settings})
     leader, follower, _ = cluster.members
     for batch_index in range(10):
         fence = {"type": "blocklist.add", "client": f"vm{batch_index}"}
-        cluster.apply_command(make_batch([fence | {"instance_id": f"{index:0128}"} for index in range(200)]))
+        batch = make_batch([fence | {"instance_id": f"{index:0128}"} for index in range(200)])
+        cluster.apply_command(batch, request_id=f"batch-{batch_index}")
     cluster.wait_for_convergence()
     # The restart moves the history from memory to a table file. Nothing has read the audit trail since.
     leader.terminate()

@@ -35,6 +35,7 @@ void Feed::restart_feed() {
   if (!std::exchange(is_started_, false)) return;
   catch_up_target_.reset();
   shared_catch_up_target_.reset();
+  epoch_read_.reset();
   encoder_.reset();
   std::erase_if(backlog_, [&](const QueuedEvent& queued) {
     if (queued.epoch > 0) backlog_bytes_ -= queued.size_bytes;
@@ -123,8 +124,17 @@ bool Feed::send_past_deltas() {
     return false;
   }
   if (missing_count == 0) return position_.hash() == catch_up_target_->hash;
-  const auto epochs =
-      node_.read_epochs(stage_, make_history_query(position_.epoch() + 1, missing_count, get_sections()));
+  if (!epoch_read_) {
+    const auto read = epoch_read_ = std::make_shared<EpochRead>();
+    const pb::HistoryQuery query = make_history_query(position_.epoch() + 1, missing_count, get_sections());
+    history_thread_.add_task(
+        [read, query, epoch = catch_up_target_->epoch](const store::History& history) {
+          read->epochs = read_epoch_page(history, query, epoch);
+        },
+        [read] { read->is_done = true; });
+  }
+  if (!epoch_read_->is_done) return true;
+  const auto epochs = std::move(std::exchange(epoch_read_, nullptr)->epochs);
   for (const std::string& delta : epochs.deltas()) {
     pb::ReplicaEvent event;
     store::parse_row(delta, *event.mutable_update()->mutable_delta());

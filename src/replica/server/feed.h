@@ -2,6 +2,7 @@
 
 #include "net/shared_epoch_sender.h"
 #include "replica/node.h"
+#include "replica/server/history_thread.h"
 
 namespace clustermap::replica {
 
@@ -11,8 +12,13 @@ class Feed {
  public:
   using EventPointer = std::shared_ptr<const google::protobuf::MessageLite>;
 
-  Feed(const Node& node, Stage stage, net::Connection& connection, pb::ReplicaRequest::Subscribe subscription)
-      : node_(node), stage_(stage), connection_(connection), position_(std::move(subscription)) {}
+  Feed(const Node& node, HistoryThread& history_thread, Stage stage, net::Connection& connection,
+       pb::ReplicaRequest::Subscribe subscription)
+      : node_(node),
+        history_thread_(history_thread),
+        stage_(stage),
+        connection_(connection),
+        position_(std::move(subscription)) {}
 
   SectionMask get_sections() const { return position_.sections(); }
   // Call right after the Node has published the seal that `event` describes.
@@ -40,9 +46,14 @@ class Feed {
     std::optional<SharedState> shared_state{};
   };
 
+  struct EpochRead {
+    pb::EncodedEpochsEvent::Epochs epochs;
+    bool is_done = false;
+  };
+
   void start_catch_up();
   void continue_catch_up();
-  // Returns false if the history does not continue position_.
+  // Sends the next page once it has been read. Returns false if the history does not continue position_.
   bool send_past_deltas();
   QueuedEvent& add_event(EventPointer event);
   // Returns nullopt unless the consumer maps the store.
@@ -51,12 +62,14 @@ class Feed {
   void send_event(const pb::ReplicaEvent& event);
 
   const Node& node_;
+  HistoryThread& history_thread_;
   const Stage stage_;
   net::Connection& connection_;
   pb::ReplicaRequest::Subscribe position_;  // With the epoch and hash of the last event sent.
   bool is_started_ = false;
   std::optional<EpochState> catch_up_target_;
   std::optional<SharedState> shared_catch_up_target_;
+  std::shared_ptr<EpochRead> epoch_read_;  // Of the epochs after position_.
   std::optional<SnapshotEncoder> encoder_;
   std::deque<QueuedEvent> backlog_;  // Follows catch_up_target_.
   size_t backlog_bytes_ = 0;

@@ -9,12 +9,20 @@ void HistoryThread::add_read(Reader reader, ReplyHandler on_reply) {
   if (reads_.size() == 1) start_read();
 }
 
+void HistoryThread::add_task(const HistoryReader& reader, const net::Callback& on_done) {
+  add_read(
+      [reader](const store::History& history) {
+        reader(history);
+        return std::make_shared<pb::ReplicaEvent>();
+      },
+      [on_done](const google::protobuf::MessageLite&) { on_done(); });
+}
+
 void HistoryThread::start_read() {
   const std::lock_guard lock(mutex_);
   task_ = [reader = reads_.front().reader, snapshot = history_.take_snapshot()]() mutable {
     store::WriteBuffer buffer(std::move(snapshot.writes));
-    store::History history(buffer, snapshot.state);
-    history.set_page_time_limit(snapshot.page_time_limit);
+    store::History history(buffer, snapshot);
     return reader(history);
   };
   condition_.notify_one();

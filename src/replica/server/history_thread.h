@@ -6,11 +6,11 @@
 #include <thread>
 
 #include "net/event_loop.h"
-#include "store/history.h"
+#include "replica/host.h"
 
 namespace clustermap::replica {
 
-// Reads history for the roles, so that a read which stalls on the disk does not stall the replica's event loop.
+// Reads history, so that a read which stalls on the disk does not stall the replica's event loop.
 class HistoryThread {
  public:
   using Reply = std::shared_ptr<const google::protobuf::MessageLite>;
@@ -24,6 +24,8 @@ class HistoryThread {
   // Reads run in order, each on a history that is at least as new as at this call. The event loop calls `on_reply`, and
   // throws a store::StoreError of `reader`.
   void add_read(Reader reader, ReplyHandler on_reply);
+  // The same for a reader that stores its own result.
+  void add_task(const HistoryReader& reader, const net::Callback& on_done);
 
  private:
   struct Read {

@@ -98,7 +98,7 @@ void RoleService::adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> c
   channel->on_frame = [this, id](std::string_view payload) { handle_frame(id, payload); };
   channel->on_close = [this, id] { role_connections_.erase(id); };
   status_event_ = make_status_event(std::move(status));
-  send_status(role_connections_.emplace(id, RoleConnection{role, std::move(channel), std::nullopt, {}}).first->second);
+  send_status(role_connections_.emplace(id, RoleConnection{role, std::move(channel), std::nullopt}).first->second);
 }
 
 void RoleService::handle_frame(SessionId id, std::string_view payload) {
@@ -119,8 +119,8 @@ void RoleService::handle_request(SessionId id, RoleConnection& role_connection, 
   const uint64_t tag = request.tag();
   switch (request.body_case()) {
     case Request::kSubscribe:
-      role_connection.feed.emplace(node_, role_connection.get_stage(), *role_connection.channel->connection,
-                                   request.subscribe());
+      role_connection.feed.emplace(node_, history_thread_, role_connection.get_stage(),
+                                   *role_connection.channel->connection, request.subscribe());
       return send_feed_events();
     case Request::kRoutedMessage:
       return route_message(id, std::move(*request.mutable_routed_message()));
@@ -167,11 +167,10 @@ void RoleService::read_history(SessionId id, const Request& request) {
                       fmt::format("member {} serves no data until it has recovered from its peers", member_id_));
   }
   if (request.has_backup()) {
-    auto chunk = node_.get_snapshot_exchange().make_chunk(role_connection.backup_sender, request.backup());
-    if (!chunk) return send_error(chunk.error().code, chunk.error().message);
-    pb::ReplicaEvent event;
-    *event.mutable_backup_chunk() = std::move(*chunk);
-    return send_reply(id, request.tag(), std::move(event));
+    const auto sender = std::exchange(role_connection.backup_sender, nullptr);
+    if (!sender) return send_error(ErrorCode::kOverloaded, "the previous backup request is not answered yet");
+    return history_thread_.add_task(std::bind_front(&store::TransferSender::prepare_chunk, sender, request.backup()),
+                                    [this, id, request, sender] { send_backup_chunk(id, request, sender); });
   }
   const EpochNumber newest_epoch = node_.get_published_state(role_connection.get_stage()).epoch;
   HistoryThread& thread = role_connection.role == pb::ROLE_RELAY ? relay_history_thread_ : history_thread_;
@@ -180,6 +179,18 @@ void RoleService::read_history(SessionId id, const Request& request) {
                     if (role_connections_.contains(id))
                       role_connections_.at(id).channel->connection->send_message(reply);
                   });
+}
+
+void RoleService::send_backup_chunk(SessionId id, const Request& request,
+                                    const std::shared_ptr<store::TransferSender>& sender) {
+  if (!role_connections_.contains(id)) return;
+  role_connections_.at(id).backup_sender = sender;
+  auto chunk = node_.get_snapshot_exchange().finish_chunk(*sender, request.backup());
+  if (!chunk)
+    return send_reply(id, request.tag(), make_error_event(make_error(chunk.error().code, chunk.error().message)));
+  pb::ReplicaEvent event;
+  *event.mutable_backup_chunk() = std::move(*chunk);
+  send_reply(id, request.tag(), std::move(event));
 }
 
 void RoleService::finish_barrier(SessionId id, uint64_t tag, bool is_passed) {

@@ -32,13 +32,16 @@ class RoleService {
     pb::ProcessRole role;
     std::unique_ptr<Channel> channel;
     std::optional<Feed> feed;
-    store::TransferSender backup_sender;
+    // Null while a thread prepares a chunk.
+    std::shared_ptr<store::TransferSender> backup_sender = std::make_shared<store::TransferSender>();
   };
 
   void handle_frame(SessionId id, std::string_view payload);
   void handle_request(SessionId id, RoleConnection& role_connection, pb::ReplicaRequest& request);
   void queue_epoch_read(SessionId id, pb::ProcessRole role, const pb::ReplicaRequest& request);
   void read_history(SessionId id, const pb::ReplicaRequest& request);
+  void send_backup_chunk(SessionId id, const pb::ReplicaRequest& request,
+                         const std::shared_ptr<store::TransferSender>& sender);
   void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
   void send_status(const RoleConnection& role_connection);
   void route_message(SessionId id, pb::RoutedMessage message);

@@ -117,6 +117,14 @@ void Server::handle_storage_failure(const std::exception_ptr& failure) {
   }
 }
 
+void Server::read_history(const store::History& /*history*/, const HistoryReader& reader,
+                          const net::Callback& on_done) {
+  history_thread_.add_task(reader, [this, on_done] {
+    on_done();
+    schedule_flush();
+  });
+}
+
 void Server::publish_update(Stage stage, const pb::StateUpdate& update) {
   roles_.publish_update(stage, update);
   const auto is_token = [](const pb::Write& write) { return write.key().starts_with(kTokenKeyPrefix); };

@@ -29,6 +29,7 @@ class Server final : private Host {
     peers_.send_message(peer_id, message);
   }
   void flush_output() override { loop_.flush_connections(); }
+  void read_history(const store::History& history, const HistoryReader& reader, const net::Callback& on_done) override;
   void invoke(pb::Invocation invocation) override { worker_.invoke(std::move(invocation)); }
   void refresh_records(CommandIndex command_index) override { worker_.refresh_records(command_index); }
   void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
@@ -63,6 +64,7 @@ class Server final : private Host {
   net::TlsContext tls_context_;
   store::DiskDatabase database_;
   Node node_;
+  HistoryThread history_thread_{loop_, node_.get_store().get_history()};
   Revocations revocations_{loop_, config_, tls_context_, node_};
   const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);
   WorkerClient worker_;
