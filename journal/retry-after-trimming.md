@@ -17,7 +17,7 @@ The bound is now an age, 30 days by default, instead of 7 hours at full load. Tr
 row keeps what an answer needs, except a rejection's message, so neither the API nor a client changed.
 
 - Only the leader looks up ids, so members may archive at different times.
-- A member whose snapshot skips trimmed results downloads the whole archive, from a peer that has trimmed at least as far.
+- A member whose snapshot skips trimmed results downloads the whole archive, or those results from a peer that retains them.
   A voter may defer that like old results, and admits no command meanwhile. Backups carry the same pages.
   A model testing this found that such a voter answered 404 for an applied command, and refused its retry as final. A lookup
   that misses now gives `recovering` there.
