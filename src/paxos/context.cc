@@ -77,6 +77,7 @@ void Context::record_contact(MemberId sender_id, const pb::PaxosMessage& message
   peer.has_lost_data = message.lost_data();
   peer.has_conflicting_history = false;
   peer.last_position = message.last_position();
+  if (message.has_accepted()) peer.durable_index = message.accepted().durable_index();
 }
 
 bool Context::is_reachable(MemberId peer_id) const {

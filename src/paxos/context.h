@@ -21,6 +21,7 @@ struct PeerState {
   bool has_lost_data = false;
   bool has_conflicting_history = false;
   pb::PaxosPosition last_position;
+  LogIndex durable_index = 0;
 };
 
 // The state that all roles of one member share.

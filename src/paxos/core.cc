@@ -348,10 +348,12 @@ bool Core::has_majority_lost_data() const {
 }
 
 PeerStatus Core::get_peer_status(MemberId peer_id) const {
+  if (peer_id == context_.member_id)
+    return {.last_index = get_last_index(), .durable_index = context_.acceptor.get_durable_index()};
   const auto peer = context_.peers.find(peer_id);
   if (peer == context_.peers.end()) return {};
   return {context_.is_reachable(peer_id), peer->second.is_recovering, peer->second.has_conflicting_history,
-          peer->second.last_position.index()};
+          peer->second.last_position.index(), peer->second.durable_index};
 }
 
 pb::PaxosMessage Core::make_mark_notice(MemberId receiver_id) const {

@@ -126,6 +126,7 @@ struct PeerStatus {
   bool is_recovering = false;
   bool has_conflicting_history = false;  // It has chosen other entries; its messages are ignored.
   LogIndex last_index = 0;
+  LogIndex durable_index = 0;  // Of its last vote.
 };
 
 }  // namespace clustermap::paxos
