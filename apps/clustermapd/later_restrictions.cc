@@ -341,19 +341,29 @@ class RestrictionFinder {
  private:
   // Finds the commands of the source that a cache of another history lacks.
   void find_replaced_ranges(const std::vector<State>& states) {
-    if (earlier_ranges_) {
-      inputs_.replaced =
-          subtract_ranges(subtract_ranges(source_.lineage.ranges, source_.lineage.inputs.replaced), inputs_.cached);
-      return;
+    if (!earlier_ranges_) {
+      if (try_find_divergence_in_stores(states)) return;
+      // A command after the last version that the cache shows may be absent from it, so it counts as absent.
+      inputs_.cached.merge(find_shared_ranges(records_, source_.list_published_ranges()));
     }
+    inputs_.replaced =
+        subtract_ranges(subtract_ranges(source_.lineage.ranges, source_.lineage.inputs.replaced), inputs_.cached);
+  }
+
+  // Returns false unless one of `states` is of the cache's history, and shows where that left the source's.
+  bool try_find_divergence_in_stores(const std::vector<State>& states) {
+    bool is_found = false;
     for (const State& state : states) {
-      if (!contains_index(state.lineage.ranges, cache_range_->second)) continue;
       const uint64_t shared_index = state.find_last_shared_index(source_);
+      const IndexRanges cache_ranges{*cache_range_};
+      // 0 means that the point of divergence is unknown.
+      if (shared_index == 0 || subtract_ranges(cache_ranges, state.lineage.ranges) == cache_ranges) continue;
+      is_found = true;
       for (const auto& [first, last] : source_.lineage.ranges) {
-        // 0 means that the point of divergence is unknown.
-        if (shared_index != 0 && last > shared_index) inputs_.replaced.emplace(std::max(first, shared_index + 1), last);
+        if (last > shared_index) inputs_.replaced.emplace(std::max(first, shared_index + 1), last);
       }
     }
+    return is_found;
   }
 
   void add_input(const State& state) {

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "map/attributes.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "replica/history_keys.h"
@@ -127,6 +128,19 @@ CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source)
     return false;
   });
   return lineage;
+}
+
+IndexRanges find_shared_ranges(const RecordSet& records, const IndexRanges& ranges) {
+  uint64_t last_index = 0;
+  const VersionVisitor add_version = [&](std::string_view key, uint64_t version) {
+    // A restore copies agents and fences from a survivor with their versions.
+    if (!key.starts_with(map::kAgentPrefix) && !key.starts_with(map::kBlocklistPrefix) &&
+        contains_index(ranges, version))
+      last_index = std::max(last_index, version);
+  };
+  visit_versions(records, add_version);
+  visit_table_versions<fb::Attribute>(records, map::kAttributePrefix, add_version);
+  return subtract_ranges(ranges, {{last_index + 1, UINT64_MAX - 1}});
 }
 
 void visit_versions(const RecordSet& records, const VersionVisitor& visitor) {

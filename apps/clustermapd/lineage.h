@@ -51,6 +51,10 @@ struct CacheLineage {
 std::string encode_cache_lineage(uint64_t first_index, const std::optional<IndexRanges>& earlier_ranges);
 CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source);
 
+// Returns the part of `ranges`, which are those of one lineage, from which the versions of a cached map prove it to
+// descend.
+IndexRanges find_shared_ranges(const RecordSet& records, const IndexRanges& ranges);
+
 // Visits the version of each member, daemon, agent, pool, client and blocklist entry.
 void visit_versions(const RecordSet& records,
                     const std::function<void(std::string_view key, uint64_t version)>& visitor);

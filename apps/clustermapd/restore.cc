@@ -283,10 +283,11 @@ class RestorePlan {
                                 history_.counters.command_index, history_.time_ms);
     if (!restrictions.inputs.replaced.empty() && !options_.prefers_cache) {
       throw std::runtime_error(fmt::format(
-          "the newest --cache is of another history, which lacks the source's commands from log index {}; to keep "
+          "the newest --cache is of another history, which {} the source's commands from log index {}; to keep "
           "those, replace --cache with --min-epoch {}; to keep the cached map, with only the source's fences and "
           "revocations, pass --prefer-cache",
-          restrictions.inputs.replaced.begin()->first, cache_epoch_.value_or(0)));
+          restrictions.earlier_ranges ? "lacks" : "may lack", restrictions.inputs.replaced.begin()->first,
+          cache_epoch_.value_or(0)));
     }
     cache_lineage_ = encode_cache_lineage(history_.counters.command_index, restrictions.earlier_ranges);
     write_record(map::join_parts({replica::kRestoreInputsKeyPrefix, map::format_key_number(history_.counters.pool_id)}),

@@ -153,6 +153,10 @@ bool SurvivingFiles::try_add_token_file(const fs::path& directory, const replica
 
 void SurvivingFiles::record_damage(StoreSummary& store, uint64_t recorded_epoch, uint64_t synced_epoch,
                                    bool is_superseded) {
+  if (store.corrected_byte_count > 0) {
+    warnings_.push_back(fmt::format("the store {} has wrong bytes ({}), which the restore corrected by their checksums",
+                                    store.path.string(), store.corrected_byte_count));
+  }
   // After a power loss, counters.bin may be ahead of an intact store.
   const bool has_synced_epoch = store.damage.empty() && synced_epoch != 0 && store.installed_epoch >= synced_epoch;
   // A member that restarts on an empty disk creates a store, which has no more to salvage than an absent one.

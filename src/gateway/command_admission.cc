@@ -7,7 +7,6 @@
 #include "base/section.h"
 #include "gateway/command_declarations.h"
 #include "module/abi.h"
-#include "protocol/revoking_commands.h"
 #include "records/sha256.h"
 
 namespace clustermap::gateway {
@@ -226,11 +225,6 @@ Effect CommandAdmission::handle_recorded_result(const pb::CommandResult* result)
   // The hash is empty in a cancellation, and shortened in a trimmed result.
   if (to_view(compute_sha256({command_.body()})).starts_with(result->body_sha256())) {
     *outcome.answer.mutable_result() = *result;
-    // Only a submission waits until a majority has recorded a revocation.
-    const pb::SubmitAnswer& refusal = refusal_.answer;
-    const pb::CommandError& error = refusal.has_refused() ? refusal.refused() : refusal.unknown();
-    if (is_retryable(parse_error_code(error.code())) && !result->has_error() && may_contain_revocation(command_.body()))
-      *outcome.answer.mutable_unknown() = error;
   } else {
     // No copy of this command can be applied under that id.
     submission_count_ = 0;

@@ -20,8 +20,8 @@ inline constexpr std::string_view kIndexPrefix = "s/i/";
 // A further index belongs under abi::kFormatIndexPrefix, where a finalization builds it without delaying commands.
 inline constexpr std::string_view kAddedIndexPrefix = "s/x/";
 #ifdef CLUSTERMAP_NEXT
-// The clients by name. Record format 4 adds this index.
-inline constexpr std::string_view kNextIndexPrefix = "s/x/format/4/";
+// The clients by name. Record format 5 adds this index.
+inline constexpr std::string_view kNextIndexPrefix = "s/x/format/5/";
 #endif
 // Active daemons, as CLASS/RACK/HOST/ID.
 inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";

@@ -26,7 +26,7 @@ struct Step {
 
   bool is_index_kept(std::string_view key) const {
 #ifdef CLUSTERMAP_NEXT
-    if (key.starts_with(kNextIndexPrefix)) return formats.target_format >= 4;
+    if (key.starts_with(kNextIndexPrefix)) return formats.target_format >= 5;
 #endif
     return formats.target_format > abi::kFirstRecordFormat || key.starts_with(kIndexPrefix);
   }

@@ -4,13 +4,14 @@
 #include "map/attributes.h"
 #include "map/record_codec.h"
 #include "map/serving.h"
+#include "module/dependent_records.h"
 #include "module/errors.h"
 
 // The host reads the name of this export.
 #ifdef CLUSTERMAP_NEXT
-extern "C" CLUSTERMAP_EXPORT("record_format_4") void declare_record_format() {}
+extern "C" CLUSTERMAP_EXPORT("record_format_5") void declare_record_format() {}
 #else
-extern "C" CLUSTERMAP_EXPORT("record_format_3") void declare_record_format() {}
+extern "C" CLUSTERMAP_EXPORT("record_format_4") void declare_record_format() {}
 #endif
 
 namespace clustermap::module {
@@ -33,6 +34,22 @@ Conversion downgrade_table(std::string_view key, std::string_view value,
 }
 
 // Each namespace converts the records of the next format to its own.
+
+namespace format_3 {
+
+// The field stays, so it applies again after the next upgrade.
+Conversion downgrade_agent(std::string_view, const fb::Agent& agent) {
+  const std::string_view host = map::to_view(agent.host());
+  if (!agent.needs_session_proofs() || !has_flag_scope(map::join_parts({"host:", host}))) return keep_record();
+  return make_rollback_error("let the agent of host ", host,
+                             " speak for its daemons without proofs; remove it, and add it with an admin token");
+}
+
+Conversion downgrade_value(std::string_view key, std::string_view value) {
+  return key.starts_with(map::kAgentPrefix) ? downgrade_table<fb::Agent>(key, value, downgrade_agent) : keep_record();
+}
+
+}  // namespace format_3
 
 namespace format_2 {
 
@@ -136,15 +153,15 @@ Conversion downgrade_value(std::string_view key, std::string_view value) {
 }  // namespace format_1
 
 // Element N - 1 converts to format N.
-constexpr Conversion (*kDowngrades[])(std::string_view, std::string_view) = {format_1::downgrade_value,
-                                                                             format_2::downgrade_value};
+constexpr Conversion (*kDowngrades[])(std::string_view, std::string_view) = {
+    format_1::downgrade_value, format_2::downgrade_value, format_3::downgrade_value};
 
 }  // namespace
 
 Conversion convert_record(abi::MigrationHeader formats, std::string_view key, std::string_view value) {
 #ifdef CLUSTERMAP_NEXT
   // Unpacking drops the field that test.next_only adds.
-  if (formats.target_format < 4 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {
+  if (formats.target_format < 5 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {
     return std::optional(map::encode_record(map::unpack_record(*map::decode_record<fb::BlocklistEntry>(value))));
   }
 #endif

@@ -4,13 +4,13 @@
 
 #include "base/encoding.h"
 #include "base/system_keys.h"
+#include "protocol/activation_description.h"
 #include "replica/key_denial.h"
 
 namespace clustermap::replica {
 namespace {
 
 constexpr size_t kMaxIdentifierBytes = 1024;
-constexpr std::string_view kRollbackDescription = R"({"type":"upgrade.finalize","rollback":true})";
 constexpr Duration kBootstrapRetryInterval = std::chrono::seconds(1);
 
 std::string make_request_key(const pb::Command& command) {
@@ -70,10 +70,8 @@ std::optional<Digest> compute_retry_hash(const pb::Command& command) {
 
 // A trimmed result has only a prefix of its hash.
 bool matches_result(const Digest& retry_hash, const pb::CommandResult& result) {
-  const auto is_recorded = [&](const Digest& hash) { return to_view(hash).starts_with(result.body_sha256()); };
-  if (result.kind() == pb::Command::ACTIVATE_MODULE)
-    return retry_hash == compute_activation_hash(is_recorded(compute_activation_hash(/*is_rollback=*/true)));
-  return result.kind() == pb::Command::CANCEL || is_recorded(retry_hash);
+  if (is_activation_result(result)) return retry_hash == compute_activation_hash(is_rollback_result(result));
+  return result.kind() == pb::Command::CANCEL || to_view(retry_hash).starts_with(result.body_sha256());
 }
 
 void set_answer(pb::SubmitAnswer& answer, const pb::CommandResult& result, const std::optional<Digest>& retry_hash) {
@@ -119,6 +117,7 @@ std::unique_ptr<Leader::OpenCommand> Leader::open_command(const pb::Command& com
 void Leader::track_command(const pb::Command& command, std::unique_ptr<OpenCommand> open) {
   admitted_.push_back(std::move(open));
   if (affects_quorum(command)) last_membership_index_ = installed_index_ + admitted_.size();
+  order_conditions_.track_command(command, installed_index_ + admitted_.size());
   activations_.track_command(command, installed_index_ + admitted_.size());
 }
 
@@ -193,7 +192,9 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
     std::unique_ptr<OpenCommand> open = std::move(queued_.extract(ticket).mapped());
     pb::Command command = std::move(open->queued_command);
     // While this one waited, its token may have been revoked, or a copy may have faulted.
-    if (const auto error = check_credential(command)) {
+    auto error = check_credential(command);
+    if (!error) error = order_conditions_.check_command(command, installed_index_ + admitted_.size());
+    if (error) {
       refuse_command(*open, *error);
       queue_.release_command(*open);
     } else if (!open->is_repetition() && faulted_commands_.contains(command)) {

@@ -5,6 +5,7 @@
 #include "replica/activation_gate.h"
 #include "replica/admission_queue.h"
 #include "replica/faulted_commands.h"
+#include "replica/order_conditions.h"
 #include "replica/placement_hold.h"
 #include "replica/proposer.h"
 
@@ -96,6 +97,7 @@ class Leader {
   AdmissionQueue queue_;
   FaultedCommands faulted_commands_;
   PlacementHold placement_hold_;
+  OrderConditions order_conditions_;
   ActivationGate activations_;
   std::unique_ptr<OpenCommand> held_activation_;
   absl::flat_hash_map<AdmissionQueue::Ticket*, std::unique_ptr<OpenCommand>> queued_;

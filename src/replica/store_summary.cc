@@ -1,7 +1,9 @@
 #include "replica/store_summary.h"
 
+#include "os/files.h"
 #include "replica/new_history.h"
 #include "store/blocking_database.h"
+#include "store/write_ahead_log.h"
 
 namespace clustermap::replica {
 namespace {
@@ -32,14 +34,39 @@ StoreSummary open_and_summarize(const fs::path& path, Mode mode) {
 }
 
 // Table files are immutable and may be on another file system, so the copy has symbolic links to them.
-StoreSummary salvage_and_summarize(const fs::path& path, const fs::path& scratch_path) {
+StoreSummary salvage_and_summarize(const fs::path& path, const fs::path& scratch_path, std::string damage) {
   fs::remove_all(scratch_path);
   fs::create_directory(scratch_path);
+  size_t corrected_byte_count = 0;
   for (const fs::path& file : fs::directory_iterator(fs::absolute(path))) {
-    fs::copy(file, scratch_path / file.filename(),
-             file.extension() == ".sst" ? fs::copy_options::create_symlinks : fs::copy_options::none);
+    if (file.extension() == ".log") {
+      std::string log = os::read_file(file);
+      corrected_byte_count += store::correct_byte_errors(log);
+      os::write_file(scratch_path / file.filename(), log);
+    } else {
+      fs::copy(file, scratch_path / file.filename(),
+               file.extension() == ".sst" ? fs::copy_options::create_symlinks : fs::copy_options::none);
+    }
   }
-  return open_and_summarize(scratch_path, Mode::kSalvage);
+  StoreSummary summary;
+  try {
+    summary = open_and_summarize(scratch_path, corrected_byte_count > 0 ? Mode::kReadOnly : Mode::kSalvage);
+    if (corrected_byte_count > 0) damage.clear();
+  } catch (const store::CorruptionError&) {
+    if (corrected_byte_count == 0) throw;
+    summary = open_and_summarize(scratch_path, Mode::kSalvage);
+  }
+  summary.damage = std::move(damage);
+  summary.corrected_byte_count = corrected_byte_count;
+  return summary;
+}
+
+// Whether the member was stopped while it created the store, and so before its first write.
+bool is_partly_created(const fs::path& path) {
+  const auto has_rows = [](const fs::path& file) {
+    return file.extension() == ".sst" || (file.extension() == ".log" && !fs::is_empty(file));
+  };
+  return std::ranges::none_of(fs::directory_iterator(path), has_rows) && store::RocksTables::lacks_tables(path);
 }
 
 }  // namespace
@@ -72,14 +99,18 @@ StoreSummary summarize_store(const store::StateStore& store, const pb::PaxosConf
 }
 
 StoreSummary read_store_summary(const fs::path& path, const fs::path& scratch_path) {
-  if (!fs::exists(path / "CURRENT")) throw store::CorruptionError("its file CURRENT is missing");
   StoreSummary summary;
+  if (is_partly_created(path)) {
+    summary.path = path;
+    summary.is_recovering = true;
+    return summary;
+  }
+  if (!fs::exists(path / "CURRENT")) throw store::CorruptionError("its file CURRENT is missing");
   try {
     summary = open_and_summarize(path, Mode::kReadOnly);
   } catch (const store::CorruptionError& error) {
-    summary = salvage_and_summarize(path, scratch_path);
+    summary = salvage_and_summarize(path, scratch_path, error.what());
     if (summary.installed_epoch == 0) throw;
-    summary.damage = error.what();
   }
   summary.path = path;
   return summary;

@@ -23,9 +23,10 @@ struct StoreSummary {
   int64_t change_time_ms = 0;
   std::set<MemberId> removed_member_ids;
   std::set<MemberId> voter_ids;
-  bool is_intact = false;      // The member has finished its recovery on this store.
-  bool is_recovering = false;  // It has started on this store, and has not finished that recovery.
-  std::string damage;          // If it is not empty, the store was readable only up to this error.
+  bool is_intact = false;           // The member has finished its recovery on this store.
+  bool is_recovering = false;       // It has started on this store, and has not finished that recovery.
+  std::string damage;               // If it is not empty, the store was readable only up to this error.
+  size_t corrected_byte_count = 0;  // In its write-ahead logs.
 };
 
 pb::PaxosConfiguration find_last_configuration(const paxos::StoredState& log);

@@ -224,6 +224,11 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
 
 RocksTables::~RocksTables() = default;
 
+bool RocksTables::lacks_tables(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  return rocksdb::DB::ListColumnFamilies({}, directory, &names).ok() && names.size() < kTableCount;
+}
+
 std::optional<std::string> RocksTables::find_row(Table table, std::string_view key) const {
   std::string value;
   const rocksdb::Status status = state_->database->Get({}, state_->get_handle(table), key, &value);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <string>
 #include <string_view>
 
 namespace rocksdb {
@@ -15,6 +16,10 @@ namespace clustermap::store {
 
 // Returns the offset of the first record of `log` that fails its checksum and lacks a sector, or else the log's size.
 size_t find_torn_record(std::string_view log);
+
+// Corrects each record in which the checksum locates one wrong byte, up to the first with other damage. Returns their
+// number.
+size_t correct_byte_errors(std::string& log);
 
 // A file system that writes such logs, and reads the newest one only up to its first torn record.
 std::shared_ptr<rocksdb::FileSystem> create_zero_filling_file_system();

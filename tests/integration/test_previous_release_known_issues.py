@@ -1,25 +1,27 @@
-"""Checks that are missing while a cluster has the module or the members of release 0.4."""
+"""Checks, and the known issues among them, while a cluster has the module or the members of release 0.4."""
 
 import contextlib
 import os
 import subprocess
+import time
 
 import pytest
 
-from clustermap import RejectedError
-from clustermapctl import undo, writes
+from clustermap import Client, RefusedError, RejectedError
+from clustermapctl import bulk_import, undo, writes
 from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise, mark_known_issue
-from harness.scripted_gateway import serve_responses
 from harness.subscribers import boot_daemon, create_daemon, send_hello
 from harness.tokens import create_token
-from harness.upgrades import replace_program, switch_module
+from harness.upgrades import replace_program, switch_module, transfer_leadership
 from test_guard_upgrade import OLD_PROGRAM
-from test_import_resumption import list_values, make_attributes, overwrite_attributes, write_commands
+from test_import_resumption import UNSAFE_COMMAND, list_values, make_attributes, overwrite_attributes, write_commands
 from test_restricted_authority import AGENT_PUBLIC_KEY, connect_as_agent, enroll_agent, is_daemon_up, make_session
 from test_undo_exactness import apply_alone
+
+OLD_RECORDING_INTERVAL_S = 0.2
 
 
 @pytest.fixture(autouse=True)
@@ -42,10 +44,33 @@ def parametrize_finalization(reason):
     return pytest.mark.parametrize("is_finalized", [True, pytest.param(False, marks=mark_known_issue(reason))])
 
 
-@parametrize_finalization("the module of release 0.4 has no `if_changes_hash`")
-def test_undo_keeps_a_record_that_is_created_after_its_dry_run(cluster, monkeypatch, is_finalized):
-    if is_finalized:
+@pytest.fixture(
+    params=[
+        "finalized",
+        "pending",
+        "new_leader",
+        pytest.param("old_leader", marks=mark_known_issue("a leader of release 0.4 ignores `order_condition`")),
+    ]
+)
+def upgrading_cluster(request, create_cluster):
+    """Its first member runs this build. With `new_leader` and `old_leader`, the others run release 0.4."""
+    is_mixed = request.param.endswith("_leader")
+    cluster = create_cluster(OLD_PROGRAM, member_count=3 if is_mixed else 1)
+    replace_program(cluster.members[0], "clustermapd")
+    if is_mixed:
+        transfer_leadership(cluster.members[request.param == "old_leader"])
+    elif request.param == "finalized":
         switch_module(cluster.members[0])
+    return cluster
+
+
+def parse_for_first_member(cluster, monkeypatch, command_line):
+    monkeypatch.setenv("CLUSTERMAP_CONFIG", str(cluster.client_config_file))
+    return parse_command_line([*command_line.split(), "--member", cluster.members[0].address])
+
+
+def test_undo_keeps_a_record_that_is_created_after_its_dry_run(upgrading_cluster, monkeypatch):
+    cluster = upgrading_cluster
     ctl = Clustermapctl(cluster)
     log_index = apply_alone(ctl, "daemon create 0 --host host0 --rack rack0 --weight 1")
     submit_and_wait = writes.submit_and_wait
@@ -55,38 +80,96 @@ def test_undo_keeps_a_record_that_is_created_after_its_dry_run(cluster, monkeypa
         return submit_and_wait(*arguments)
 
     monkeypatch.setattr(writes, "submit_and_wait", submit_after_attribute)
-    monkeypatch.setenv("CLUSTERMAP_CONFIG", str(cluster.client_config_file))
     with contextlib.suppress(RejectedError):
-        undo.undo_command(parse_command_line(["undo", str(log_index), "--yes"]))
-    check_promise(bool(cluster.members[0].get("/v1/attributes").json["items"]), "`undo` deleted the later attribute")
+        undo.undo_command(parse_for_first_member(cluster, monkeypatch, f"undo {log_index} --yes"))
+    check_promise(bool(ctl.get_json("attribute list")["items"]), "`undo` deleted the later attribute")
 
 
-@parametrize_finalization("the module of release 0.4 has no `if_checkpoint`")
-def test_delayed_batch_of_an_import_overwrites_no_later_value(cluster, tmp_path, is_finalized):
-    if is_finalized:
-        switch_module(cluster.members[0])
+def test_undo_repeats_its_checks_after_a_command_that_does_not_affect_it(cluster, monkeypatch):
     ctl = Clustermapctl(cluster)
-    command = f"import {write_commands(tmp_path, make_attributes('key', 1))}"
-    token = create_token(cluster, "delayed", "operator")
+    apply_alone(ctl, "daemon create 1 --host host1 --rack rack0 --weight 1")
+    log_index = apply_alone(ctl, "daemon create 0 --host host0 --rack rack0 --weight 1")
+    submit_and_wait = writes.submit_and_wait
+    scopes = ["daemon:1", "host:host1", "cluster"]
+
+    def submit_after_attribute(*arguments):
+        ctl.run_command(f"attribute set {scopes.pop(0)} serial 7")
+        return submit_and_wait(*arguments)
+
+    monkeypatch.setattr(writes, "submit_and_wait", submit_after_attribute)
+    result = undo.undo_command(parse_for_first_member(cluster, monkeypatch, f"undo {log_index} --yes"))
+    assert (result["status"], scopes) == ("applied", [])
+
+
+def test_delayed_batch_of_an_import_overwrites_no_later_value(upgrading_cluster, tmp_path, monkeypatch):
+    cluster = upgrading_cluster
+    ctl = Clustermapctl(cluster)
+    command = f"import {write_commands(tmp_path, make_attributes('key', 2))} --request-id delayed --batch-size 1"
+    send_write = Client.send_write
     delayed_requests = []
 
-    def delay_valid_batch(request_id, body):
-        if request_id is None:
-            return 404, {"error": {"code": "not_found", "message": "no result"}}
-        if b'"checkpoint"' in body and not is_finalized:
-            refusal = cluster.resolve_command(body, request_id, token=token)
-            return refusal.status, refusal.json
-        delayed_requests.append((body, request_id))
+    def delay_second_batch(client, method, path, body=None, request_id=None):
+        if "key/1" not in str(body):
+            return send_write(client, method, path, body, request_id)
+        delayed_requests.append((client, method, path, body, request_id))
+        raise TimeoutError
 
-    with serve_responses(cluster, delay_valid_batch) as address:
-        ctl.run_command(f"{command} --member {address} --timeout 2", 6, env={"CLUSTERMAP_TOKEN": token})
+    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+        patch.setenv("CLUSTERMAP_TOKEN", create_token(cluster, "delayed", "operator"))
+        patch.setenv("XDG_STATE_HOME", str(tmp_path))
+        patch.setattr(Client, "send_write", delay_second_batch)
+        bulk_import.import_file(parse_for_first_member(cluster, patch, command))
     ctl.run_command(command)
-    overwrite_attributes(ctl, "key", 1)
-    cluster.resolve_command(*delayed_requests[0], token=token)
-    check_promise(list_values(ctl, "key") == ["later"], "the batch was applied twice")
+    overwrite_attributes(ctl, "key", 2)
+    with contextlib.suppress(RefusedError, RejectedError):
+        send_write(*delayed_requests[0])
+    check_promise(list_values(ctl, "key") == ["later"] * 2, "the batch was applied twice")
 
 
-@mark_known_issue("a member of release 0.4 counts as having written tokens.bin")
+def test_import_on_another_machine_with_another_token_repeats_no_batch(cluster, tmp_path):
+    ctl = Clustermapctl(cluster)
+    path = write_commands(tmp_path, [*make_attributes("key", 2), UNSAFE_COMMAND])
+    command = f"import {path} --request-id resumed"
+    ctl.run_command(f"{command} --batch-size 2", 4, env={"CLUSTERMAP_TOKEN": create_token(cluster, "a", "operator")})
+    overwrite_attributes(ctl, "key", 2)
+    assert ctl.get_json(f"{command} --force", env={"XDG_STATE_HOME": str(tmp_path)})["resumed_count"] == 2
+    assert list_values(ctl, "key") == ["later"] * 2
+
+
+def test_retry_of_a_finalization_gets_its_result_under_a_leader_of_either_release(create_cluster):
+    new_member, old_member, _ = create_cluster(OLD_PROGRAM, member_count=3).members
+
+    def send_finalization(member, request_id="finalize", **fields):
+        def get_final_responses():
+            response = member.send_request("POST", "/v1/upgrade/finalize", fields, request_id=request_id)
+            return [response] if response.status < 500 else []
+
+        return wait_until(get_final_responses, "a final response")[0]
+
+    wait_until(lambda: send_finalization(old_member).status == 200, "the finalization")
+    result = send_finalization(old_member).json
+    old_member.cluster.apply_command(make_attributes("key", 1)[0], request_id="other")
+    replace_program(new_member, "clustermapd")
+    for leader in (old_member, new_member):
+        transfer_leadership(leader)
+        assert send_finalization(new_member).json == result
+        assert send_finalization(new_member, rollback=True).json["error"]["code"] == "request_id_reused"
+        assert send_finalization(new_member, "other").json["error"]["code"] == "request_id_reused"
+
+
+def test_revocation_waits_for_the_periodic_write_of_members_of_release_0_4(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    new_member = cluster.members[0]
+    replace_program(new_member, "clustermapd")
+    create_token(cluster, "leaked", "admin")
+    start_time = time.monotonic()
+    revocation = {"type": "token.revoke", "name": "leaked"}
+    wait_until(lambda: new_member.send_command(revocation, request_id="revocation").status == 200, "the revocation")
+    # The contents of their files would depend on the speed of the disk.
+    assert time.monotonic() - start_time > OLD_RECORDING_INTERVAL_S
+
+
+@mark_known_issue("a member of release 0.4 does not report a failed write of tokens.bin")
 def test_revocation_is_acknowledged_only_after_a_mixed_majority_has_recorded_it(create_cluster):
     cluster = create_cluster(OLD_PROGRAM, member_count=3)
     new_member, *old_members = cluster.members

@@ -1,6 +1,7 @@
 """A damaged store stops a restore only if it has lost commands that no other input shows."""
 
 import contextlib
+import json
 import shutil
 
 import pytest
@@ -39,14 +40,14 @@ def restart_alone(member):
     member.terminate()
 
 
-def damage_only_store(cluster, is_restarted):
+def damage_only_store(cluster, is_restarted, damaged_value=b"DAMAGED-VALUE"):
     """Erases all stores but the last member's, and damages that at MARKER."""
     cluster.wait_for_convergence()
     cluster.kill_nodes()
     for member in cluster.members[:2]:
         shutil.rmtree(member.data_directory)
     log_file = max((cluster.members[2].data_directory / "store").glob("*.log"))
-    log_file.write_bytes(log_file.read_bytes().replace(b"damaged-value", b"Damaged-value", 1))
+    log_file.write_bytes(log_file.read_bytes().replace(b"damaged-value", damaged_value, 1))
     if is_restarted:
         restart_alone(cluster.members[2])
 
@@ -99,3 +100,30 @@ def test_store_that_a_restart_created_on_an_empty_disk_does_not_stop_the_restore
     restore_member(cluster, *arguments)
     start_restored_cluster(cluster)
     assert list_names(cluster, "clients") == ["vm"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_one_wrong_byte_is_corrected_and_later_restrictions_are_kept(cluster, arguments, is_restarted):
+    for command in (MARKER, REVOCATION, FENCE):
+        cluster.apply_command(command)
+    damage_only_store(cluster, is_restarted, b"Xamaged-value")
+    assert "corrected by their checksums" in restore_member(cluster, *arguments).stderr
+    start_restored_cluster(cluster)
+    check_restrictions(cluster)
+
+
+def test_store_whose_creation_was_interrupted_does_not_stop_the_restore(cluster, arguments):
+    cluster.kill_nodes()
+    member = cluster.members[2]
+    erase_machine(member)
+    restart_alone(member)
+    store = member.data_directory / "store"
+    manifest = next(store.glob("MANIFEST-*"))
+    for file in set(store.iterdir()) - {manifest, store / "CURRENT"}:
+        file.unlink()
+    # Each record has a header of 7 bytes, with the payload's size at offset 4. Later ones add the column families.
+    contents, end_offset = manifest.read_bytes(), 0
+    for _ in range(3):
+        end_offset += 7 + int.from_bytes(contents[end_offset + 4:end_offset + 6], "little")
+    manifest.write_bytes(contents[:end_offset])
+    assert json.loads(restore_member(cluster, *arguments).stdout)["source_epoch"] > 0

@@ -254,7 +254,7 @@ def test_damaged_store_is_salvaged_and_an_unreadable_one_stops_the_restore(creat
         file.write_bytes(contents)
 
     log_file = max(store.glob("*.log"))
-    damaged_log = log_file.read_bytes().replace(b"damaged-value", b"Damaged-value", 1)
+    damaged_log = log_file.read_bytes().replace(b"damaged-value", b"DAMAGED-VALUE", 1)
     log_file.write_bytes(damaged_log)
     assert f"{store} is damaged" in run_backup_command(member, "restore", *arguments, exit_code=1).stderr
     assert not list(member.directory.glob("*.bin")) and not list(member.data_directory.iterdir())

@@ -11,10 +11,9 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
-from harness.cluster import BINARY_DIRECTORY
 from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
-from test_restore import get_time_ms, run_backup_command, save_backup, write_cache
+from test_restore import get_time_ms, list_items, run_backup_command, save_backup, write_cache
 from test_restore_branches import assign_client, grant_key
 from test_restore_clock import DAY_MS
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
@@ -109,12 +108,14 @@ def test_store_that_a_restore_of_an_earlier_release_missed_is_ambiguous(cluster,
 
 
 @requires_release
-@mark_known_issue("a restore by release 0.4 writes no `lineage`")
 def test_cache_from_a_restore_of_an_earlier_release_discards_no_command_of_a_newer_backup(cluster, tmp_path):
     member = cluster.members[0]
     select_release(member)
     cluster.start()
+    grant_key(cluster, "revoked", create_key_file(tmp_path / "revoked.pem"))
     run_own_program(member, "save", tmp_path / "older")
+    cluster.apply_command({"type": "client.revoke", "name": "revoked"})
+    cluster.apply_command(FENCE)
     grant_key(cluster, "vm", create_key_file(tmp_path / "key.pem"))
     run_own_program(member, "save", tmp_path / "newer")
     erase_machine(member)
@@ -123,12 +124,12 @@ def test_cache_from_a_restore_of_an_earlier_release_discards_no_command_of_a_new
     write_cache(cluster, tmp_path / "cache")
     erase_machine(member)
 
-    command = [BINARY_DIRECTORY / "clustermapd", "backup", "restore", "--config", member.config_file]
     arguments = ["--file", tmp_path / "newer", "--cache", tmp_path / "cache"]
-    process = subprocess.run([*command, *arguments], capture_output=True, text=True)
-    if process.returncode != 0:
-        assert "--prefer-cache" in process.stderr
-        return
+    assert "--prefer-cache" in run_backup_command(member, "restore", *arguments, exit_code=1).stderr
+    # The cache has the version of this backup's last command.
+    restore_member(cluster, "--file", tmp_path / "older", "--cache", tmp_path / "cache")
+    erase_machine(member)
+    restore_member(cluster, *arguments, "--prefer-cache")
     member.program = "clustermapd"
     cluster.start()
-    check_promise("vm" in list_names(cluster, "clients"), "the newer backup's client is lost")
+    assert "revoked" not in list_names(cluster, "clients") and len(list_items(cluster, "blocklist")) == 1

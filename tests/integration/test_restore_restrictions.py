@@ -172,15 +172,13 @@ def test_command_that_revokes_nothing_does_not_wait_for_the_token_file(create_cl
         assert cluster.members[0].send_command(command).status == 200
 
 
-def test_member_without_quorum_does_not_acknowledge_the_retry_of_a_revocation(create_cluster):
+def test_member_without_quorum_answers_the_retry_of_a_revocation(create_cluster):
     cluster = create_cluster(member_count=3)
     member = cluster.members[0]
     create_token(cluster, "leaked", "admin")
-    for other in cluster.members[1:]:
-        block_token_file(other)
     revocation = {"type": "token.revoke", "name": "leaked"}
-    assert member.send_command(revocation, request_id="revocation").status == 504
+    result = cluster.apply_command(revocation, request_id="revocation")
     wait_until(lambda: member.get("/v1/commands/revocation").status == 200, "the recorded result")
     cluster.kill_nodes(cluster.members[1:])
     wait_until(lambda: member.get("/v1/flags").json["stale"], "the loss of quorum")
-    assert member.send_command(revocation, request_id="revocation").status in (503, 504)
+    assert member.send_command(revocation, request_id="revocation").json == result

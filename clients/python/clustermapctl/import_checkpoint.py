@@ -18,6 +18,10 @@ class CheckpointChangedError(Exception):
     """The batch was rejected, and the run must plan its batches again."""
 
 
+class CheckpointUnsupportedError(Exception):
+    """The active module is that of release 0.4 or earlier, so the batch was refused."""
+
+
 class ImportCheckpoint:
     """Its text is "IMPORT_DIGEST:COMMAND_COUNT:COMMANDS_DIGEST", for the leading commands that are applied."""
 
@@ -26,7 +30,6 @@ class ImportCheckpoint:
         self._encoded_commands = encoded_commands
         self._digests_by_count = {0: hashlib.sha256(encode_body(import_id))}
         self._stored_text = ""
-        self._is_supported = True
         self.applied_count = 0
 
     def submit_batch(self, command: Any, request_id: str, end_index: int) -> Any:
@@ -35,17 +38,15 @@ class ImportCheckpoint:
         fields = {"checkpoint": self._format_text(applied_count)}
         fields |= {"if_checkpoint": self._stored_text} if self._stored_text else {}
         try:
-            result = self._client.submit_command(command | fields if self._is_supported else command, request_id)
+            result = self._client.submit_command(command | fields, request_id)
         except (RefusedError, RejectedError) as error:
             details = error.response["error"]
             if error.code == "version_mismatch" and details.get("field") == "if_checkpoint":
                 self._set_stored_text(details["message"].split("'")[1])
                 raise CheckpointChangedError from error
-            if not self._is_supported or details.get("field") != "checkpoint" or error.command_index is not None:
+            if details.get("field") != "checkpoint" or error.command_index is not None:
                 raise
-            # The active module is that of release 0.4 or earlier.
-            self._is_supported = False
-            return self.submit_batch(command, request_id, end_index)
+            raise CheckpointUnsupportedError from error
         self._stored_text, self.applied_count = fields["checkpoint"], applied_count
         return result
 

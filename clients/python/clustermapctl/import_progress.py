@@ -10,6 +10,7 @@ import concurrent.futures
 import contextlib
 import hashlib
 import itertools
+import zlib
 from collections.abc import Iterable
 from typing import Any
 
@@ -17,9 +18,10 @@ from clustermap import Client, NotFoundError
 from clustermap.transport import encode_body
 from clustermapctl.epochs import iterate_results
 from clustermapctl.import_batches import Batch, BatchSplitter, build_command, make_next_batch
-from clustermapctl.import_checkpoint import ImportCheckpoint
+from clustermapctl.import_checkpoint import CheckpointChangedError, CheckpointUnsupportedError, ImportCheckpoint
 from clustermapctl.import_log import ImportLog
 from clustermapctl.operation import UsageError
+from clustermapctl.order_condition import OrderConflictError, submit_unless_conflict
 from clustermapctl.values import MAX_BATCH_SIZE
 
 _LOOKUP_THREAD_COUNT = 8
@@ -43,6 +45,7 @@ class ImportProgress:
         ]
         self._applied_epochs: dict[Batch, int | None] = {}
         self._last_log_index = 0  # Of a result that precedes the next submission.
+        self._checked_index: int | None = None  # Without checkpoints: every applied batch up to it is known.
 
     def plan_batches(self, batch_size: int) -> list[Batch]:
         """Returns the batches up to the last applied one, and then the remaining entries in batches of `batch_size`."""
@@ -74,10 +77,39 @@ class ImportProgress:
         if applied_epoch is not None and self.find_applied_epoch(batch) is None:
             return {"epoch": applied_epoch}  # A concurrent run, or a delayed request, has applied it.
         self._log.record_submission(request_id, self._last_log_index or self._read_last_log_index())
-        result = self._checkpoint.submit_batch(command, request_id, batch.end)
+        result = self._submit_with_condition(command, request_id, batch.end)
         self._last_log_index = result["log_index"]
         self._log.record_application(prefix, result["log_index"])
         return result
+
+    def _submit_with_condition(self, command: Any, request_id: str, end_index: int) -> Any:
+        if self._checked_index is None:
+            with contextlib.suppress(CheckpointUnsupportedError):
+                return self._checkpoint.submit_batch(command, request_id, end_index)
+            self._checked_index = self._read_last_log_index() if self._log.is_new else 0
+            self._read_other_batches(self._checked_index)
+        import_number = zlib.crc32(encode_body(self._log.import_id))
+        while True:
+            with contextlib.suppress(OrderConflictError):
+                result = submit_unless_conflict(
+                    self._client, command, request_id, self._checked_index, import_number=import_number
+                )
+                self._checked_index = result["log_index"]
+                return result
+            self._read_other_batches(self._checked_index)
+
+    def _read_other_batches(self, checked_index: int) -> None:
+        """Raises CheckpointChangedError if the audit trail has an unknown batch after `checked_index`."""
+        indexes_by_prefix = self._log.indexes_by_prefix
+        known_count = len(indexes_by_prefix)
+        for result in iterate_results(self._client, checked_index + 1):
+            self._checked_index = result["log_index"]
+            if result["status"] == "applied" and result["request_id"].startswith("import-"):
+                indexes_by_prefix.setdefault(result["request_id"].rpartition("-")[0], result["log_index"])
+        if len(indexes_by_prefix) > known_count:
+            self._log.is_new = False
+            self._applied_epochs.clear()
+            raise CheckpointChangedError
 
     def _add_checkpoint_batches(self, batches: list[Batch]) -> None:
         """Extends `batches` to the checkpoint, and takes all up to it as applied."""

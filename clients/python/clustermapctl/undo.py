@@ -1,11 +1,14 @@
 """Reverts one command with ordinary commands, which the service applies only if no record has changed since."""
 
+import contextlib
 import json
+import time
 from typing import Any
 
 from clustermap import Client, RefusedError, RejectedError
 from clustermapctl import epochs, output, writes
 from clustermapctl.operation import Invocation
+from clustermapctl.order_condition import OrderConflictError
 from clustermapctl.record_names import RECORD_KINDS, format_changed_name
 from clustermapctl.undo_plan import UndoPlan, list_targets, parse_commands, plan_undo
 
@@ -13,6 +16,7 @@ _CREDENTIAL_TYPES = ("agent.add", "client.grant", "relay.add")
 _CONTROLLER_PRINCIPALS = ("@controller", "@peering")
 # These depend on the time of the run, on its options, or on the current names of the pools.
 _VARIABLE_FIELDS = ("ttl_seconds", "if_not_removed_after", "force", "pool", "pools")
+_CONFLICT_TIMEOUT_S = 30
 
 
 def _make_rejection(code: str, message: str) -> RejectedError:
@@ -97,19 +101,28 @@ def _read_pool_ids(client: Client) -> dict[str, int]:
     return {pool["name"]: pool["id"] for pool in pools}
 
 
-def _check_pool_ids(client: Client, commands: list[Any], planned_ids: dict[str, int]) -> None:
-    """Commands name pools, so after a rename they could write to another pool than that of the plan."""
-    current_ids = _read_pool_ids(client)
+def _list_pool_names(commands: list[Any]) -> list[str]:
+    names = []
     for command in commands:
         scope_kind, _, scope_name = command.get("scope", "").partition(":")
         pool_name = command.get("name" if command["type"].startswith("pool.") else "pool")
-        for name in [scope_name if scope_kind == "pool" else pool_name, *command.get("pools", ())]:
-            if current_ids.get(name) != planned_ids.get(name):
-                raise _make_rejection("version_mismatch", f"pool {name} was renamed or deleted during the undo")
+        names += [scope_name if scope_kind == "pool" else pool_name, *command.get("pools", ())]
+    return [name for name in names if name is not None]
 
 
-def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]) -> Any:
-    """Returns the command, with the conditions under which the checks still hold when it is applied."""
+def _check_pool_ids(client: Client, commands: list[Any], planned_ids: dict[str, int]) -> None:
+    """Commands name pools, so after a rename they could write to another pool than that of the plan."""
+    current_ids = _read_pool_ids(client)
+    for name in _list_pool_names(commands):
+        if current_ids.get(name) != planned_ids.get(name):
+            raise _make_rejection("version_mismatch", f"pool {name} was renamed or deleted during the undo")
+
+
+def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]) -> tuple[Any, int | None]:
+    """Returns the command, with the conditions under which the checks still hold when it is applied.
+
+    The second value is None, or the log index from which the leader must check in place of the module.
+    """
     client, options = invocation.client, invocation.options
     checked_index = _check_no_later_command(client, options.log_index, plan.commands)
     for command in plan.commands:
@@ -119,10 +132,11 @@ def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]
         _check_pools_empty(client, plan.commands)
     preview = _check_no_side_effect(client, plan, options.force)
     _check_pool_ids(client, plan.commands, pool_ids)
+    if "changes_hash" in preview:
+        return {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}, None
     # The module of release 0.4 has no such condition.
-    if "changes_hash" not in preview:
-        return writes.combine_commands(plan.commands)
-    return {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}
+    has_dependencies = list_targets(plan.commands) & RECORD_KINDS.keys() or _list_pool_names(plan.commands)
+    return writes.combine_commands(plan.commands), checked_index if has_dependencies else None
 
 
 def _omit_variable_fields(commands: list[Any]) -> list[Any]:
@@ -149,15 +163,21 @@ def undo_command(invocation: Invocation) -> Any:
         description = output.format_names([json.dumps(summary) for summary in summaries])
         writes.confirm_action(invocation, f"undo {options.log_index} sends {description}")
         options.yes = True
-    try:
-        # After the confirmation, which can take any time.
-        command = _check_plan(invocation, plan, pool_ids)
-    except RejectedError:
-        if options.dry_run or not options.request_id:
-            raise
-        # An earlier run's request may be in flight, so only the log can make the rejection final.
-        result = invocation.client.cancel_command(invocation.begin_write())
-        if result["status"] == "rejected":
-            raise
-        return _report_earlier_run(invocation, plan, result)
-    return writes.submit_and_wait(invocation, command) | {"commands": plan.commands}
+    # After the confirmation, which can take any time.
+    deadline = time.monotonic() + _CONFLICT_TIMEOUT_S
+    while True:
+        try:
+            if time.monotonic() >= deadline:
+                message = f"other commands conflicted for {_CONFLICT_TIMEOUT_S} s; repeat it after `upgrade finalize`"
+                raise _make_rejection("version_mismatch", message)
+            command, checked_index = _check_plan(invocation, plan, pool_ids)
+        except RejectedError:
+            if options.dry_run or not options.request_id:
+                raise
+            # An earlier run's request may be in flight, so only the log can make the rejection final.
+            result = invocation.client.cancel_command(invocation.begin_write())
+            if result["status"] == "rejected":
+                raise
+            return _report_earlier_run(invocation, plan, result)
+        with contextlib.suppress(OrderConflictError):
+            return writes.submit_and_wait(invocation, command, checked_index) | {"commands": plan.commands}

@@ -15,6 +15,7 @@ from clustermapctl.command_files import flatten_commands, locate_errors, read_co
 from clustermapctl.fence_targets import list_unknown_targets
 from clustermapctl.keys import write_private_file
 from clustermapctl.operation import EXIT_UNKNOWN_TARGET, Invocation, UsageError
+from clustermapctl.order_condition import submit_unless_conflict
 from clustermapctl.undo_plan import parse_commands
 
 _TOKEN_BYTE_COUNT = 32
@@ -45,12 +46,15 @@ def confirm_commands(invocation: Invocation, commands: Sequence[Any]) -> None:
         confirm_action(invocation, "; ".join(descriptions))
 
 
-def submit_command(invocation: Invocation, command: Any) -> Any:
+def submit_command(invocation: Invocation, command: Any, checked_index: int | None = None) -> Any:
+    """With `checked_index`, it may raise OrderConflictError."""
     if invocation.options.force:
         command["force"] = True
     if invocation.options.dry_run:
         return invocation.client.preview_command(command)
     confirm_commands(invocation, [command])
+    if checked_index is not None:
+        return submit_unless_conflict(invocation.client, command, invocation.begin_write(), checked_index)
     return invocation.client.submit_command(command, invocation.begin_write())
 
 
@@ -58,8 +62,8 @@ def build_command(invocation: Invocation, **fields: Any) -> dict[str, Any]:
     return {"type": invocation.operation.command_type, **invocation.get_fields(), **fields}
 
 
-def submit_and_wait(invocation: Invocation, command: Any) -> Any:
-    return wait_for_enforcement(invocation, command, submit_command(invocation, command))
+def submit_and_wait(invocation: Invocation, command: Any, checked_index: int | None = None) -> Any:
+    return wait_for_enforcement(invocation, command, submit_command(invocation, command, checked_index))
 
 
 def find_earlier_result(invocation: Invocation) -> Any:

@@ -3,13 +3,15 @@
 #include <fmt/core.h>
 
 #include "paxos/configuration.h"
-#include "protocol/revoking_commands.h"
+#include "protocol/command_patterns.h"
 
 namespace clustermap::replica {
 namespace {
 
 constexpr std::chrono::seconds kRecordingTimeout{5};
 constexpr std::chrono::milliseconds kRequestInterval{100};
+// A member of release 0.4 sends no `recorded_index`. It starts to write the files within 200 ms of an installation.
+constexpr std::chrono::milliseconds kUnconfirmedRecordingTime{600};
 
 bool may_revoke_credential(const pb::Command& command, MemberId own_id) {
   // The peers of a removed member close its connections, and record the removal in members.bin.
@@ -38,24 +40,19 @@ void RevocationGate::delay_reply(const SubmitHandler& on_reply, std::vector<int>
   std::erase_if(answer_indexes,
                 [&](int index) { return index >= reply.answers_size() || !is_applied(reply.answers(index)); });
   uint64_t command_index = 0;
-  for (const int index : answer_indexes)
+  uint64_t epoch = 0;
+  for (const int index : answer_indexes) {
     command_index = std::max(command_index, reply.answers(index).result().command_index());
-  if (command_index == 0) return on_reply(std::move(reply));
-  // A member of release 0.4 records within 200 ms, and confirms nothing.
-  std::set<MemberId> other_release_ids;
-  const pb::ReplicaStatus status = node_.get_status();
-  const auto own_status = std::ranges::find(status.members(), member_id_, &pb::ReplicaStatus::Member::id);
-  const std::string own_module = own_status == status.members().end() ? "" : own_status->offered_module();
-  for (const auto& member : status.members()) {
-    if (member.reachable() && !member.offered_module().empty() && member.offered_module() != own_module)
-      other_release_ids.insert(member.id());
+    epoch = std::max(epoch, reply.answers(index).result().epoch());
   }
+  if (command_index == 0) return on_reply(std::move(reply));
   revocations_.require_index(command_index);
-  delayed_replies_.push_back({std::move(reply), on_reply, std::move(answer_indexes), command_index,
-                              std::move(other_release_ids), net::Clock::now() + kRecordingTimeout});
+  delayed_replies_.push_back({std::move(reply), on_reply, std::move(answer_indexes), command_index, epoch,
+                              net::Clock::now() + kRecordingTimeout});
 }
 
 bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessage& message) {
+  if (message.has_status() && !is_idle()) status_times_[sender_id] = net::Clock::now();
   if (message.has_index_to_record()) {
     requested_indexes_[sender_id] = std::max<CommandIndex>(requested_indexes_[sender_id], message.index_to_record());
     revocations_.require_index(message.index_to_record());
@@ -79,11 +76,31 @@ void RevocationGate::send_due_messages() {
   delayed_replies_.remove_if([this](DelayedReply& delayed) { return try_send_reply(delayed); });
 }
 
+void RevocationGate::confirm_other_releases(DelayedReply& delayed, net::Clock::time_point now) const {
+  const pb::ReplicaStatus status = node_.get_status();
+  const auto own_status = std::ranges::find(status.members(), member_id_, &pb::ReplicaStatus::Member::id);
+  const std::string own_module = own_status == status.members().end() ? "" : own_status->offered_module();
+  for (const auto& member : status.members()) {
+    if (!member.reachable() || member.offered_module().empty() || member.offered_module() == own_module ||
+        member.epoch() < delayed.epoch) {
+      delayed.installation_times.erase(member.id());
+      continue;
+    }
+    const auto installation_time = delayed.installation_times.try_emplace(member.id(), now).first->second;
+    // Only a later message shows that the member has not crashed before its write.
+    const auto status_time = status_times_.find(member.id());
+    if (status_time != status_times_.end() && status_time->second >= installation_time + kUnconfirmedRecordingTime)
+      delayed.confirmed_ids.insert(member.id());
+  }
+}
+
 bool RevocationGate::try_send_reply(DelayedReply& delayed) {
+  const auto now = net::Clock::now();
+  if (now >= delayed.next_request_time) confirm_other_releases(delayed, now);
   if (revocations_.get_recorded_index() >= delayed.command_index) delayed.confirmed_ids.insert(member_id_);
   const auto is_confirmed = [&](MemberId id) { return delayed.confirmed_ids.contains(id); };
   const bool is_recorded = paxos::has_majority(node_.get_core().get_configuration(), is_confirmed);
-  if (const auto now = net::Clock::now(); !is_recorded && now < delayed.deadline) {
+  if (!is_recorded && now < delayed.deadline) {
     if (now < delayed.next_request_time) return false;
     delayed.next_request_time = now + kRequestInterval;
     pb::PeerMessage message;

@@ -27,12 +27,16 @@ class RevocationGate {
     SubmitHandler on_reply;
     std::vector<int> answer_indexes;  // Of the applied revocations in `reply`.
     CommandIndex command_index;
-    std::set<MemberId> confirmed_ids;
+    uint64_t epoch;
     net::Clock::time_point deadline;
     net::Clock::time_point next_request_time{};
+    std::set<MemberId> confirmed_ids{};
+    // When each member of another release first reported `epoch`.
+    std::map<MemberId, net::Clock::time_point> installation_times{};
   };
 
   void delay_reply(const SubmitHandler& on_reply, std::vector<int> answer_indexes, pb::ReplicaEvent::SubmitReply reply);
+  void confirm_other_releases(DelayedReply& delayed, net::Clock::time_point now) const;
   // Returns true once it has called the handler.
   bool try_send_reply(DelayedReply& delayed);
 
@@ -41,7 +45,8 @@ class RevocationGate {
   PeerNetwork& peers_;
   Revocations& revocations_;
   std::list<DelayedReply> delayed_replies_;
-  std::map<MemberId, CommandIndex> requested_indexes_;  // By the peer that waits for the confirmation.
+  std::map<MemberId, CommandIndex> requested_indexes_;       // By the peer that waits for the confirmation.
+  std::map<MemberId, net::Clock::time_point> status_times_;  // Of each peer's last MemberStatus during a delay.
 };
 
 }  // namespace clustermap::replica

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+// Only the module parses a command's JSON, so native code classifies a body by its substrings.
+namespace clustermap {
+
+// Also accepts a `body` with an escaped dot, colon or lowercase letter, which could hide one of `patterns`.
+inline bool may_contain_pattern(std::string_view body, std::initializer_list<std::string_view> patterns) {
+  constexpr std::array kEscapes{"\\u002e", "\\u002E", "\\u003a", "\\u003A", "\\u006", "\\u007"};
+  const auto contains_text = [body](std::string_view text) { return body.find(text) != std::string_view::npos; };
+  return std::ranges::any_of(patterns, contains_text) ||
+         (contains_text("\\u00") && std::ranges::any_of(kEscapes, contains_text));
+}
+
+// Whether `body` may withdraw a token or a relay's certificate.
+inline bool may_contain_revocation(std::string_view body) {
+  return may_contain_pattern(body, {"token.revoke\"", "token.rotate\"", "relay.remove\""});
+}
+
+// Whether `body` may change which records depend on a daemon or a pool, or which pool has a name.
+inline bool may_change_dependencies(std::string_view body) {
+  return may_contain_pattern(body, {"\"daemon:", "\"host:", "\"rack:", "\"pool:", "override.set\"", "pool.create\"",
+                                    "pool.update\"", "daemon.update\"", "daemon.remove\"", "host.move\""});
+}
+
+}  // namespace clustermap
