@@ -23,7 +23,11 @@ the file's prefix were rejected too: they need the same search for 0.4.0, and on
 be cancelled. Each batch now replaces a checkpoint of its import in the map, by compare-and-swap: the number of applied commands
 and their digest. The rejection tells a run the stored checkpoint, and it plans again. A search of the whole audit trail was
 rejected: it takes up to 5,000 reads, and stops no delayed batch. This costs two system records for each of the last 10,000
-imports, and one rejected command for each resumption. The module of release 0.4 refuses the field, so the tool then omits it.
+imports, and one rejected command for each resumption.
 
-**Tests.** `test_import_resumption.py`.
-The case of the module of 0.4 is an expected failure in `tests/integration/test_previous_release_known_issues.py`.
+**Before the finalization.** The module of release 0.4 refuses the field. The tool then finds other principals' batches in the
+audit trail, which a resumed import reads completely, and the leader refuses a batch if another of its import follows the index
+that the run has read. A checkpoint in an attribute was rejected: an orchestrator cannot write one, and a scope has only 256.
+As for [`undo`](undo-was-inexact.md), a leader or a gateway of 0.4 still admits a delayed batch.
+
+**Tests.** `test_import_resumption.py`, and `test_previous_release_known_issues.py`, where a leader of 0.4 is an expected failure.

@@ -29,7 +29,8 @@ booted. That missed a name that was claimed before the boot, and refused a proce
 
 Cost: one signature check for each attachment of such a daemon. An enrolled agent of 0.4 is refused on a host with daemons,
 whose subscribers then connect directly. The map does not say who added an agent before the finalization of 0.5, so those
-agents keep their authority.
+agents keep their authority. The finalization cannot restrict them: agents are upgraded after it, one of 0.4 sends no proof,
+and a forger with the same key can send the same bytes. An admin adds the restriction after their upgrade.
 
 ## Test
 

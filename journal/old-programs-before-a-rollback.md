@@ -1,7 +1,6 @@
 # Release 0.2 accepts a daemon that serves by peering, and needs `force` during its upgrade
 
-Found by a model that read the manual's admissions. Partly refuted, partly fixed, and otherwise open. Only release 0.2 is affected: 0.3, 0.4 and
-this release share one record format, so a rollback between them [checks no restriction](rollback-ignores-session-proofs.md).
+Found by a model that read the manual's admissions. Partly refuted, partly fixed, and otherwise open. Only release 0.2 is affected.
 
 ## Old programs that return before `finalize --rollback`
 

@@ -15,7 +15,8 @@ the first history. Inferring the start from the ratio of versions to epochs was 
 epoch look like a restore.
 
 **Cost.** About 50 bytes in each member's record for each restore. The history that a restore by release 0.4 started has
-no such field, so its caches are judged as before.
+no such field, so its cache descends from the source only up to the newest of the source's versions that it has.
+Any later command of the source stops the restore until `--prefer-cache`, even if the cache had it.
 
 **Test.** `tests/integration/test_restore_caches.py`.
-A cache without `lineage` still discards a newer backup's client: an expected failure in `test_restore_limits.py`.
+For a cache without `lineage`, `test_restore_limits.py`.

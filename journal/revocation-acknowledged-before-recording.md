@@ -12,9 +12,17 @@ does a retry or a cancellation. Its own files would not suffice, because its who
 answer is `unknown`.
 
 **Cost.** These commands take one more round trip and a file's sync, and get no acknowledgement while a majority cannot
-write those files. A member of another release counts as having written them, and a member does not wait for its own
+write those files. A member does not wait for its own
 removal. A read can show the result earlier.
+
+**Members of 0.4** confirm nothing, and at first counted at once. One now counts when it still sends its status 600 ms
+after it reported the revocation's epoch, which is three of its write intervals. Revocations take that much longer until a
+majority is upgraded. Such a member reports a failed or slow write in no message, so the only stricter rule would
+acknowledge no revocation during that time.
+
+**Retries without quorum** got 504 for a while, because the member could not ask its peers. That broke the promise that a
+retry gets its recorded result on any member, so it is reverted. Such an answer does not prove the recording.
 
 **Test.** `tests/integration/test_restore_restrictions.py`:
 `test_revocation_is_acknowledged_only_after_a_majority_has_recorded_it`.
-The case of members of 0.4 is an expected failure in `tests/integration/test_previous_release_known_issues.py`.
+A failed write on members of 0.4 is an expected failure in `tests/integration/test_previous_release_known_issues.py`.

@@ -14,9 +14,12 @@
 | A grant was restored on another pool, which took the name during the prompt | Commands name pools | The pools' ids are compared before the plan and after the dry run, and the hash covers the ids in grants |
 | `--force` on a batch that created a pool also deleted a daemon's later records | It skipped the dry run | It permits only what the pool's deletion changes |
 
-**Limit.** The module of release 0.4 has no `if_changes_hash`, so that check starts with the finalization.
+**Before the finalization.** The module of release 0.4 has no `if_changes_hash`, and its `if_version` cannot assert the
+absence of an unknown attribute. The tool therefore sends the last log index that it has checked, and the leader refuses the
+command if a later one may have changed a dependency (`order_conditions.h`). The tool then repeats its checks. A leader or a
+gateway of 0.4 has no such check, and only they order the command, so no later release can add one.
 
-**Cost.** One more dry run, and two reads of the pools.
+**Cost.** One more dry run, and two reads of the pools. Before the finalization, `undo` fails after 30 s of conflicts. From
+the first such command on, that leader makes eleven substring searches in each command.
 
-**Tests.** `test_undo_exactness.py`.
-The limit is an expected failure in `tests/integration/test_previous_release_known_issues.py`.
+**Tests.** `test_undo_exactness.py`, and `test_previous_release_known_issues.py`, where a leader of 0.4 is an expected failure.

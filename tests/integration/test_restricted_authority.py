@@ -163,7 +163,6 @@ def test_undo_restores_an_enrolled_agent_with_its_need_for_proofs(cluster, is_re
         assert agent.receive_event().disconnect.code == "unsupported_version"
 
 
-@mark_known_issue("release 0.4 has the same record format, so a rollback to it checks no record")
 @pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY")
 def test_rollback_is_rejected_while_an_agent_needs_proofs(create_cluster):
     old_program = str(Path(os.environ["CLUSTERMAP_RELEASE_DIRECTORY"]).absolute() / "bin/clustermapd")
@@ -175,9 +174,9 @@ def test_rollback_is_rejected_while_an_agent_needs_proofs(create_cluster):
     switch_module(member)
     create_daemon(cluster, 0, host="storage")
     enroll_agent(cluster, "storage", AGENT_PUBLIC_KEY)
-    status = finalize_upgrade(member, rollback=True)["status"]
-    assert status in ("applied", "rejected")
-    check_promise(status == "rejected", "the rollback was applied, although release 0.4 ignores needs_session_proofs")
+    assert "agent of host storage" in finalize_upgrade(member, rollback=True)["error"]["message"]
+    cluster.apply_command({"type": "daemon.remove", "id": 0, "force": True})
+    switch_module(member, rollback=True)
 
 
 @pytest.mark.parametrize("is_relay", [True, False], ids=["rack_relay", "enrolled_agent"])
