@@ -8,10 +8,10 @@ retry of a revocation with 200, although no file had it.
 **Cause.** Any `\u00` or `token.r` counted as a revocation, for every command of that submission. A gateway that cannot
 submit a retry looks up the result itself.
 
-**Fix.** The patterns are narrower, and only the answers of matching commands become `unknown`. A gateway that cannot submit
-the retry of an applied revocation answers `unknown`.
+**Fix.** The patterns are narrower, and only the answers of matching commands become `unknown`. Answering `unknown` to a retry
+without quorum is reverted, because a retry must get its recorded result on any member.
 
-**Cost.** That retry needs quorum. A command that was submitted together with a revocation is still answered with it.
+**Cost.** A command that was submitted together with a revocation is still answered with it.
 
 **Test.** `tests/integration/test_restore_restrictions.py`: `test_command_that_revokes_nothing_does_not_wait_for_the_token_file`
-and `test_member_without_quorum_does_not_acknowledge_the_retry_of_a_revocation`.
+and `test_member_without_quorum_answers_the_retry_of_a_revocation`.

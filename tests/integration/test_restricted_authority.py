@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.known_issues import is_reached_within
 from harness.relay_connection import Credentials, get_public_key
 from harness.reporting_fleet import ALL_FEATURES
 from harness.scripted_replica import get_message_type

@@ -45,7 +45,8 @@ class ImportProgress:
         ]
         self._applied_epochs: dict[Batch, int | None] = {}
         self._last_log_index = 0  # Of a result that precedes the next submission.
-        self._checked_index: int | None = None  # Without checkpoints: every applied batch up to it is known.
+        self._has_checkpoints = True
+        self._checked_index = 0  # Without checkpoints: every applied batch up to it is known.
 
     def plan_batches(self, batch_size: int) -> list[Batch]:
         """Returns the batches up to the last applied one, and then the remaining entries in batches of `batch_size`."""
@@ -83,9 +84,10 @@ class ImportProgress:
         return result
 
     def _submit_with_condition(self, command: Any, request_id: str, end_index: int) -> Any:
-        if self._checked_index is None:
+        if self._has_checkpoints:
             with contextlib.suppress(CheckpointUnsupportedError):
                 return self._checkpoint.submit_batch(command, request_id, end_index)
+            self._has_checkpoints = False
             self._checked_index = self._read_last_log_index() if self._log.is_new else 0
             self._read_other_batches(self._checked_index)
         import_number = zlib.crc32(encode_body(self._log.import_id))
