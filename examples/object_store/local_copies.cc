@@ -50,7 +50,7 @@ void LocalCopies::record_completed_boot() {
 // An empty or returning disk must not pass for the one that this daemon had in an earlier boot.
 void LocalCopies::record_first_use() {
   const Json& document = journal_.get_document();
-  if (document.contains("created_epoch") && !document.contains("absent_after_epoch")) return;
+  if (first_boot_epoch_ != 0) return;
   const clustermap::DaemonDetails daemon = client_.get_map().find_daemon_details(own_id_).value();
   if (daemon.instance_id != client_.get_instance_id()) throw std::runtime_error("the daemon has not booted");
   Json absences = document.value("absences", Json::array());
@@ -59,6 +59,7 @@ void LocalCopies::record_first_use() {
   journal_.apply_patch({{"created_epoch", document.value("created_epoch", daemon.up_from_epoch)},
                         {"absences", absences},
                         {"absent_after_epoch", nullptr}});
+  first_boot_epoch_ = daemon.up_from_epoch;
 }
 
 Json LocalCopies::handle_request(const Json& request) {
@@ -150,6 +151,7 @@ CopyInfo LocalCopies::describe_copy(PgId id) const {
                 .created_epoch = journal_.get_document().at("created_epoch"),
                 .absences = journal_.get_document().value("absences", Json::array()),
                 .instance_id = client_.get_instance_id(),
+                .first_boot_epoch = first_boot_epoch_,
                 .lease_holder_id = lease.holder_id,
                 .lease_holder_instance_id = lease.holder_instance_id,
                 .lease_remaining_ms = (lease.expiry_time - get_boot_time()).count()};

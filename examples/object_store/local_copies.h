@@ -42,6 +42,7 @@ class LocalCopies {
   // {"daemon_id", "instance_ids": {ID: true}, "created_epoch", "absent_after_epoch", "absences",
   //  "pg_counts": {POOL_ID: N}, "copies": {"POOL_ID.PG": {"ballot", "started_epoch", "objects"}}}
   Journal journal_;
+  Epoch first_boot_epoch_ = 0;
   std::map<PgId, Lease> leases_;
   Lease forgotten_lease_;  // Stands for those that the previous process has granted.
 };

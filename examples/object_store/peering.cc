@@ -27,7 +27,9 @@ std::set<DaemonId> Peering::activate_pg() {
     if (!copies_.contains(id)) throw std::runtime_error("acting daemon " + std::to_string(id) + " does not answer");
   }
   query_copies(pg_.mapping.up);
-  for (const clustermap::PgInterval& interval : query_past_intervals()) check_interval(interval);
+  // The latest comes first, so that an error names the daemons with the latest writes.
+  const std::vector<clustermap::PgInterval> intervals = query_past_intervals();
+  for (auto interval = intervals.rbegin(); interval != intervals.rend(); ++interval) check_interval(*interval);
 
   // The map with the new acting set starts another interval, whose primary peers again.
   if (const std::vector<DaemonId> chosen_ids = choose_acting_set(); chosen_ids != acting_ids) {
@@ -183,18 +185,38 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
                            std::to_string(first_known_epoch));
 }
 
-// Every acting daemon has every acknowledged write of its interval, so one of them suffices.
+// Every acting daemon has every acknowledged write of its interval, so one process that has run since suffices.
+// A restarted daemon cannot tell whether its disk has returned to a snapshot. It needs a second answer, unless no other
+// daemon is expected to return.
 void Peering::check_interval(const clustermap::PgInterval& interval) const {
   if (!interval.may_have_served_writes) return;
   const std::vector<DaemonId> ids = list_ids(interval.mapping.acting);
   const auto has_answered = [&](DaemonId id) {
     return copies_.contains(id) && copies_.at(id).was_in_use(interval.first_epoch);
   };
-  const auto is_lost = [&, newest_map = pg_.client.get_map()](DaemonId id) {
+  const auto may_be_complete = [&](DaemonId id) {
+    return has_answered(id) && !copies_.at(id).has_absence_in(interval);
+  };
+  const auto has_run_since = [&](DaemonId id) {
+    return has_answered(id) && copies_.at(id).first_boot_epoch <= interval.first_epoch;
+  };
+  const ClusterMap newest_map = pg_.client.get_map();
+  const auto is_lost = [&](DaemonId id) {
     const auto daemon = newest_map.find_daemon_details(id);
     return !daemon || daemon->lost_epoch > interval.last_epoch;
   };
-  if (std::ranges::any_of(ids, has_answered) || std::ranges::all_of(ids, is_lost)) return;
+  const auto has_answered_or_is_lost = [&](DaemonId id) { return has_answered(id) || is_lost(id); };
+  if (std::ranges::any_of(ids, has_run_since) || std::ranges::all_of(ids, has_answered_or_is_lost)) return;
+  if (const auto answer_count = std::ranges::count_if(ids, may_be_complete); answer_count > 0) {
+    const auto is_expected = [&](DaemonId id) {
+      return !copies_.contains(id) && !is_lost(id) &&
+             (newest_map.find_daemon_details(id)->is_in || newest_map.find_daemon_details(id)->is_up);
+    };
+    if (answer_count > 1 || std::ranges::none_of(ids, is_expected)) return;
+    throw std::runtime_error("it needs a second of the daemons " + Json(ids).dump() +
+                             ", which may have served in epoch " + std::to_string(interval.last_epoch) +
+                             ", until the missing ones are down and out");
+  }
   throw std::runtime_error("it needs one of the daemons " + Json(ids).dump() + ", which may have served in epoch " +
                            std::to_string(interval.last_epoch));
 }

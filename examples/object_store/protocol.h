@@ -61,7 +61,8 @@ struct CopyInfo {
   Epoch created_epoch = 0;  // That of the daemon's first boot with this disk.
   // Between the two epochs of each element, exclusively, the daemon may have run on another disk.
   std::vector<std::pair<Epoch, Epoch>> absences;
-  std::string instance_id;  // The process that answers.
+  std::string instance_id;     // The process that answers.
+  Epoch first_boot_epoch = 0;  // Of that process, which has had its copies in memory since.
   // The read lease that the daemon has granted last, and the process that holds it. After a restart that is unknown.
   int64_t lease_holder_id = -1;
   std::string lease_holder_instance_id;
@@ -74,9 +75,16 @@ struct CopyInfo {
     };
     return created_epoch <= epoch && std::ranges::none_of(absences, contains_epoch);
   }
+
+  // Whether an absence may have begun in `interval`, so that the disk may be a snapshot from before its last write.
+  bool has_absence_in(const clustermap::PgInterval& interval) const {
+    return std::ranges::any_of(absences, [&](const auto& absence) {
+      return absence.first <= interval.last_epoch && interval.first_epoch < absence.second;
+    });
+  }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_epoch, absences, instance_id,
-                                   lease_holder_id, lease_holder_instance_id, lease_remaining_ms)
+                                   first_boot_epoch, lease_holder_id, lease_holder_instance_id, lease_remaining_ms)
 
 // A daemon's request names the process that it is for in "receiver_instance_id", because another one may have its
 // address. From a primary to a daemon with a copy, with "sender_id", "pool_id", "pg", "pg_count" and "ballot":

@@ -162,6 +162,35 @@ def test_returning_disk_does_not_answer_for_an_interval_that_another_one_served(
     assert store.client.read_object(NAME) == value
 
 
+@pytest.mark.parametrize("has_later_boot", [False, True])
+def test_disk_snapshot_does_not_answer_alone_for_its_last_interval(start_store, has_later_boot):
+    """After a later boot the disk is known to be old, so the PG also waits for a daemon that is out."""
+    store = start_store()
+    move_pg(store, [4, 2, 0])
+    stop_daemons(store, 4)
+    store.client.write_object(NAME)
+    journal_file = store.daemons[0].directory / "journal"
+    snapshot = journal_file.read_bytes()
+    value = store.client.write_object(NAME)
+    stop_daemons(store, 0, 2)
+    if has_later_boot:
+        start_daemons(store, 0)
+        stop_daemons(store, 0)
+        store.apply_command("daemon.mark_out", id=2, force=True)
+    journal_file.write_bytes(snapshot)
+    start_daemons(store, 0)
+    log_file = store.daemons[4].log_file
+    log_size = len(log_file.read_text())
+    start_daemons(store, 4)
+
+    def is_blocked_or_serving():
+        return "of the daemons [2,0]" in log_file.read_text()[log_size:] or store.list_results(type="get", name=NAME)
+
+    assert wait_until(is_blocked_or_serving, "the end of peering") is True
+    start_daemons(store, 2)
+    assert store.client.read_object(NAME) == value
+
+
 def test_successor_with_a_new_disk_waits_for_the_lease_of_the_replaced_process(start_store):
     store = start_store()
     replaced = store.daemons[0]
