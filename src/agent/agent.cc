@@ -72,6 +72,7 @@ class Agent final : Environment, client::SessionListener {
     group_.watch_descriptor(poller_.get_descriptor(), [this] { poller_.process_events(); });
     group_.watch_descriptor(termination_descriptor_.get(), [this] { is_stopping_ = true; });
     report_metrics_periodically();
+    record_activity_periodically();
     spdlog::info("agent_started host={} socket={} public_key={} cached_epoch={}", options.host, socket_path.string(),
                  key.get_public_key(), store_.get_state().epoch);
   }
@@ -262,6 +263,11 @@ class Agent final : Environment, client::SessionListener {
     reported_metrics_ = std::move(metrics);
   }
 
+  void record_activity_periodically() {
+    dispatcher_.record_activity();
+    activity_timer_.start_at(net::Clock::now() + 1s, [this] { record_activity_periodically(); });
+  }
+
   void report_metrics_periodically() {
     metrics_timer_.start_at(net::Clock::now() + kMetricsInterval, [this] {
       was_sampled_stale_ = (session_->is_connected() && session_->is_stale()) || is_failing();
@@ -283,6 +289,7 @@ class Agent final : Environment, client::SessionListener {
   net::Poller::Timer timer_{poller_};
   feed::TimePoint timer_time_ = feed::TimePoint::max();
   net::Poller::Timer metrics_timer_{poller_};
+  net::Poller::Timer activity_timer_{poller_};
   std::map<std::string, double> reported_metrics_;
   bool was_sampled_stale_ = false;  // At the last periodic report, and ever since.
   std::optional<ErrorCode> last_error_code_;

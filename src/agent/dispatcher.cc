@@ -73,7 +73,7 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
     case pb::AttachmentRequest::kNotice:
       if (!identity.is_daemon()) return Error{ErrorCode::kForbidden, "only a daemon may send a notice"};
       if (notice_limiter_.try_admit_notice(identity.daemon_id, request.notice(), environment_.get_time())) {
-        reporter_.report_notice(id, request.notice());
+        forward_notice(id, subscriber, request.notice());
       }
       break;
     case pb::AttachmentRequest::kGetHistory:
@@ -86,6 +86,14 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
   }
   send_pending_events(id, subscriber);
   return {};
+}
+
+void Dispatcher::forward_notice(SubscriberId id, const Subscriber& subscriber, pb::DaemonNotice notice) {
+  if (notice.origin_time_ns() == 0) {
+    const feed::TimePoint time = stall_detector_.get_earliest_send_time(environment_.get_time());
+    notice.set_origin_time_ns(feed::encode_clock_reading(std::max(time, subscriber.opening_time)));
+  }
+  reporter_.report_notice(id, notice);
 }
 
 void Dispatcher::handle_writable(SubscriberId id) {

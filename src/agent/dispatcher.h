@@ -6,6 +6,7 @@
 
 #include "agent/past_epoch_queue.h"
 #include "agent/reporter.h"
+#include "feed/notice_age.h"
 #include "feed/notice_limiter.h"
 
 namespace clustermap::agent {
@@ -51,6 +52,8 @@ class Dispatcher {
   void handle_history_page(const PastEpochQueue::Answer& answer);
 
   void handle_timer();
+  // Call it once per second.
+  void record_activity() { stall_detector_.record_activity(environment_.get_time()); }
 
  private:
   struct PendingAdmission {
@@ -86,6 +89,7 @@ class Dispatcher {
   void leave_generation();
   void disconnect_subscriber(SubscriberId id, const Error& reason);
   void send_pending_events(SubscriberId id, Subscriber& subscriber);
+  void forward_notice(SubscriberId id, const Subscriber& subscriber, pb::DaemonNotice notice);
   void send_all_pending_events();
   void send_epoch_events();
   pb::AttachmentEvent make_epoch_event(const Delta* delta, SectionMask sections) const;
@@ -106,6 +110,7 @@ class Dispatcher {
   Reporter reporter_;
   PastEpochQueue past_epochs_;
   feed::NoticeLimiter notice_limiter_;
+  feed::StallDetector stall_detector_;
 };
 
 }  // namespace clustermap::agent

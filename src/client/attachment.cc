@@ -9,6 +9,7 @@
 #include "base/backoff.h"
 #include "base/features.h"
 #include "client/code_hash.h"
+#include "feed/notice_age.h"
 #include "net/agent_credential.h"
 #include "protocol/agent_handshake.h"
 
@@ -87,6 +88,7 @@ void Attachment::send_notice(const pb::DaemonNotice& notice) {
   if (!is_connected()) return;
   pb::AttachmentRequest request;
   *request.mutable_notice() = notice;
+  request.mutable_notice()->set_origin_time_ns(feed::encode_clock_reading(os::BootClock::now() - link_.clock_offset));
   socket_->try_send_message(request);
 }
 

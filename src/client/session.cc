@@ -6,6 +6,7 @@
 
 #include "base/features.h"
 #include "client/session_link.h"
+#include "feed/notice_age.h"
 #include "net/ed25519.h"
 #include "protocol/revocations.h"
 #include "protocol/subscriber_handshake.h"
@@ -156,6 +157,8 @@ class Session::Implementation final : public LinkOwner {
       if (effect.request.has_held_epoch()) return;
       if (effect.request.has_delivered_epoch()) effect.request.set_delivered_epoch(*epoch);
     }
+    if (effect.request.has_notice())
+      effect.request.mutable_notice()->set_origin_time_ns(feed::encode_clock_reading(os::BootClock::now()));
     (*find_link(effect.link_id))->send_request(effect.request);
   }
 

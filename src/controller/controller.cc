@@ -10,6 +10,7 @@
 #include "controller/guarded_records.h"
 #include "controller/liveness_tracker.h"
 #include "controller/peering_tracker.h"
+#include "controller/relay_clocks.h"
 #include "controller/source_tracker.h"
 #include "controller/split_stepper.h"
 #include "controller/status_monitor.h"
@@ -100,10 +101,17 @@ class Controller {
   void add_notices(const pb::RoutedMessage& message) {
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
+    const feed::TimePoint now = os::BootClock::now();
+    const feed::SenderClock* clock =
+        batch.clock_ns() == 0 ? nullptr : &relay_clocks_.add_reading(message.source(), batch.clock_ns(), now);
     for (const auto& entry : batch.entries()) {
+      const feed::TimePoint origin_time =
+          clock == nullptr ? now : clock->convert_time(entry.notice().origin_time_ns(), now);
+      // The previous leader may have received a newer notice than one from before `leadership_start_time_`.
+      if (origin_time < std::max(now - feed::kMaxNoticeAge, leadership_start_time_)) continue;
       tracker_.add_notice(entry, get_service_time());
       sources_.add_notice(records_, entry);
-      status_.add_notice(entry, get_service_time());
+      status_.add_notice(entry, get_service_time() - std::chrono::duration_cast<ServiceTime>(now - origin_time));
       peering_.add_notice(entry, get_service_time());
     }
     if (!batch.has_query() || !is_leading()) return;
@@ -121,6 +129,7 @@ class Controller {
     const ServiceTime now = get_service_time();
     const bool is_leader = is_leading();
     if (!is_leader) {
+      leadership_start_time_ = os::BootClock::now();
       tracker_.clear_notices(now);
       failures_.schedule.set_leadership_start(now);
       sources_.clear_notices();
@@ -228,6 +237,8 @@ class Controller {
 
   ReplicaClient replica_;
   GuardedRecords records_;
+  RelayClocks relay_clocks_;
+  feed::TimePoint leadership_start_time_ = os::BootClock::now();
   LivenessTracker tracker_;
   SourceTracker sources_;
   StatusMonitor status_;

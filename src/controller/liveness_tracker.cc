@@ -51,12 +51,7 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
   if (sender == nullptr || to_view(sender->public_key()) != entry.public_key()) return;
   const pb::DaemonNotice& notice = entry.notice();
   const bool is_booted_process = to_view(sender->instance_id()) == entry.instance_id();
-  if (is_booted_process && notice.has_failure_report()) {
-    const fb::Relay* relay = map::find_relay(records_, entry.relay_name());
-    const bool is_from_rack_relay =
-        !entry.relay_name().empty() && (relay == nullptr || !to_view(relay->rack()).empty());
-    reports_.add_report(sender->id(), sender->up(), notice.failure_report(), now, is_from_rack_relay);
-  }
+  if (is_booted_process && notice.has_failure_report()) add_failure_report(*sender, entry, now);
   if (is_booted_process || notice.has_boot())
     get_timers(*sender, now).answers_beacon_requests = entry.answers_beacon_requests();
   if (is_booted_process && notice.has_status_report()) get_timers(*sender, now).hang_detector.add_status_report(now);
@@ -73,7 +68,21 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
                        timers.hang_detector.is_hung(timers.state_start, listening_start_, now);
   reports_.set_silent(sender->id(), is_hung);
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
-  if (notice.shutdown()) get_evidence(*sender).is_shutting_down = true;
+  const EpochNumber ended_boot_epoch = notice.shutdown_up_from_epoch();
+  if (notice.shutdown() && (ended_boot_epoch == 0 || ended_boot_epoch == sender->up_from_epoch()))
+    get_evidence(*sender).is_shutting_down = true;
+}
+
+void LivenessTracker::add_failure_report(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry,
+                                         ServiceTime now) {
+  const pb::DaemonNotice::FailureReport& report = entry.notice().failure_report();
+  // A withdrawal can overtake a report when the daemon or its agent changes the relay. A current report is repeated.
+  uint64_t& sequence = get_timers(sender, now).failure_report_sequence;
+  if (report.sequence() < sequence && !report.withdrawn()) return;
+  sequence = std::max(sequence, report.sequence());
+  const fb::Relay* relay = map::find_relay(records_, entry.relay_name());
+  const bool is_from_rack_relay = !entry.relay_name().empty() && (relay == nullptr || !to_view(relay->rack()).empty());
+  reports_.add_report(sender.id(), sender.up(), report, now, is_from_rack_relay);
 }
 
 void LivenessTracker::add_boot_request(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry,

@@ -81,8 +81,10 @@ class LivenessTracker {
     ServiceTime last_notice_time{};  // Of this boot, its request included.
     ServiceTime last_boot_request_time{};
     HangDetector hang_detector{};
+    uint64_t failure_report_sequence = 0;  // The highest that the daemon has sent.
   };
 
+  void add_failure_report(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   void add_boot_request(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   const fb::Daemon* find_daemon(DaemonId id) const;
   bool is_flag_set(std::string_view flag, const fb::Daemon& daemon) const;

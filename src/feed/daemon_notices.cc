@@ -75,6 +75,7 @@ void DaemonNotices::withdraw_report(DaemonId target_id) {
   const auto entry = reports_.find(target_id);
   if (entry == reports_.end()) return;
   entry->second.withdrawal_count = 1;
+  ++report_sequence_;
   send_report(target_id, entry->second);
 }
 
@@ -133,6 +134,7 @@ void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now)
   } else if (phase == DaemonState::Phase::kShuttingDown) {
     if (is_running) {
       notice.set_shutdown(true);
+      notice.set_shutdown_up_from_epoch(daemon->up_from_epoch());
     } else if (blocker == DaemonState::BootBlocker::kNone &&
                (daemon->up() || now < last_boot_notice_->time + kBootNoticeLifetime)) {
       add_boot(notice, daemon->up_from_epoch(), now);
@@ -157,6 +159,7 @@ void DaemonNotices::send_report(DaemonId target_id, const Report& report) const 
   notice.mutable_failure_report()->set_target_id(target_id);
   notice.mutable_failure_report()->set_target_up_from_epoch(report.target_up_from_epoch);
   notice.mutable_failure_report()->set_withdrawn(report.withdrawal_count > 0);
+  notice.mutable_failure_report()->set_sequence(report_sequence_);
   sender_(notice);
 }
 

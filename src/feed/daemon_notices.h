@@ -109,6 +109,7 @@ class DaemonNotices {
   int repeats_since_beacon_ = 0;
   std::vector<std::string> addresses_;
   std::map<DaemonId, Report> reports_;
+  uint64_t report_sequence_ = 0;
 };
 
 }  // namespace clustermap::feed

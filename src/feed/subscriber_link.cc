@@ -62,6 +62,7 @@ void SubscriberLink::start_hello(pb::SubscriberHello& hello, const pb::RelayEven
   hello.set_epoch(held.epoch);
   hello.set_hash(held.hash);
   hello.set_nonce(record_request(held, now));
+  hello.set_has_clock_nonces(true);
 }
 
 void SubscriberLink::handle_heartbeat(const pb::RelayEvent::Heartbeat& heartbeat, TimePoint now) {

@@ -5,11 +5,13 @@
 #include <random>
 
 #include "canary/past_states.h"
+#include "feed/notice_age.h"
 
 namespace clustermap::relay {
 namespace {
 
 constexpr std::chrono::milliseconds kNoticeBatchDelay(5);
+constexpr std::chrono::seconds kClockBroadcastInterval(1);
 constexpr int kMaxNoticeBatchEntries = 256;
 constexpr std::chrono::seconds kReleaseTimeout(1);
 constexpr size_t kMaxAgentQueryCount = 512;
@@ -34,7 +36,8 @@ ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config,
            .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
       instances_(loop, replica_),
       barrier_timer_(loop),
-      notice_timer_(loop) {
+      notice_timer_(loop),
+      clock_timer_(loop) {
   if (!config.canary_socket.empty()) {
     canary_.emplace(loop, config.canary_socket, std::bind_front(&ReplicaUpstream::handle_verdict, this));
     return;
@@ -98,6 +101,10 @@ void ReplicaUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler
 }
 
 void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) {
+  if (!std::exchange(has_forwarded_notice_, true)) {
+    broadcast_clock();
+    clock_timer_.start_periodic(kClockBroadcastInterval, [this] { broadcast_clock(); });
+  }
   pb::DaemonNoticeBatch::Entry& entry = *notices_.add_entries();
   entry.set_daemon_id(daemon.identity.daemon_id);
   entry.set_instance_id(daemon.identity.instance_id);
@@ -110,8 +117,15 @@ void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb
   if (notices_.entries_size() == kMaxNoticeBatchEntries) flush_notices();
 }
 
+void ReplicaUpstream::broadcast_clock() {
+  pb::DaemonNoticeBatch batch;
+  batch.set_clock_ns(feed::encode_clock_reading(os::BootClock::now()));
+  replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_CONTROLLER, batch);
+}
+
 void ReplicaUpstream::flush_notices() {
   notice_timer_.cancel();
+  notices_.set_clock_ns(feed::encode_clock_reading(os::BootClock::now()));
   replica_.send_routed_message(pb::RoutedMessage::LEADER, pb::ROLE_CONTROLLER, notices_);
   notices_.Clear();
 }

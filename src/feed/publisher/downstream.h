@@ -7,6 +7,7 @@
 #include "feed/admission.h"
 #include "feed/freshness.h"
 #include "feed/metrics.h"
+#include "feed/notice_age.h"
 #include "feed/publisher/delivery_state.h"
 #include "feed/publisher/frame.h"
 #include "feed/subtree_report.h"
@@ -57,6 +58,8 @@ struct Downstream {
   TimePoint cursor_time;   // When it named its cached epoch.
   TimePoint request_time;  // Of its latest request of any kind.
   TimePoint confirmation_request_time;
+  SenderClock clock;                            // Has readings only with `has_clock_nonces`.
+  std::optional<StallDetector> stall_detector;  // Of the requests of an agent or a relay that needs confirmations.
   TimePoint credential_time;
   size_t snapshot_chunk_index = 0;
   TimePoint snapshot_start_time;

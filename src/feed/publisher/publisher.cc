@@ -69,6 +69,7 @@ void Publisher::add_downstream(Downstream& downstream) {
 void Publisher::handle_request(Downstream& downstream, const pb::SubscriberRequest& request) {
   if (downstream.phase >= Phase::kClosing) return;
   downstream.request_time = context_.host.get_time();
+  if (downstream.stall_detector) downstream.stall_detector->record_activity(downstream.request_time);
   if (const Status status = dispatch_request(downstream, request); !status) {
     disconnect_downstream(downstream, status.error());
   }
@@ -111,6 +112,9 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   downstream.phase = Phase::kAuthorizing;
   downstream.hello_time = downstream.confirmation_request_time = context_.host.get_time();
   downstream.nonce = hello->nonce();
+  if (hello->has_clock_nonces()) downstream.clock.add_reading(hello->nonce(), downstream.hello_time);
+  if (hello->nonce() != 0 && downstream.identity.is_forwarder())
+    downstream.stall_detector.emplace().record_activity(downstream.hello_time);
   downstream.tier = hello->standby() ? Tier::kStandbys : get_active_tier(downstream);
   if (!hello->standby()) set_cursor(downstream, hello->epoch(), hello->hash());
   // An agent or a relay may have come for the last epoch before a loss of quorum, and no fence applies to either.
@@ -192,6 +196,7 @@ void Publisher::accept_request(Downstream& downstream) {
 
 Status Publisher::request_confirmation(Downstream& downstream, const pb::ConfirmationRequest& request) {
   const TimePoint now = context_.host.get_time();
+  if (downstream.clock.has_reading()) downstream.clock.add_reading(request.nonce(), now);
   if (!request.barrier()) {
     if (std::exchange(downstream.nonce, request.nonce()) == 0) distributor_.request_deferred_service(downstream);
     downstream.confirmation_request_time = now;
@@ -315,6 +320,7 @@ void Publisher::end_feed(Downstream& downstream, Phase phase) {
 
 void Publisher::run_slice() {
   const TimePoint now = context_.host.get_time();
+  sessions_.record_activity(now);
   for (; !pending_admissions_.empty(); pending_admissions_.pop_front()) {
     const PendingAdmission& pending = pending_admissions_.front();
     const Downstream* downstream = context_.find_downstream(pending.id, Phase::kAuthorizing);

@@ -225,8 +225,18 @@ void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonN
     ++context_.counters.dropped_notice_count;
   } else {
     ++context_.counters.forwarded_notice_count;
-    context_.upstream.forward_notice(daemon, notice);
+    pb::DaemonNotice forwarded = notice;
+    forwarded.set_origin_time_ns(encode_clock_reading(find_origin_time(*daemon.downstream, notice)));
+    context_.upstream.forward_notice(daemon, forwarded);
   }
+}
+
+// An agent or a relay of release 0.4 does not convert `origin_time_ns`. Its stall shows as a gap in its requests.
+TimePoint SessionTable::find_origin_time(const Downstream& sender, const pb::DaemonNotice& notice) const {
+  const TimePoint now = context_.host.get_time();
+  if (sender.clock.has_reading() && notice.origin_time_ns() != 0)
+    return sender.clock.convert_time(notice.origin_time_ns(), now);
+  return std::max(sender.hello_time, sender.stall_detector.value_or(stall_detector_).get_earliest_send_time(now));
 }
 
 // Checked at each use, because the map may gain or move the daemon after it was reported.

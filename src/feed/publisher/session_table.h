@@ -41,6 +41,8 @@ class SessionTable {
   std::string describe_feature_gap(FeatureMask features) const;
   // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
   void list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const;
+  // Call it at least once per second.
+  void record_activity(TimePoint now) { stall_detector_.record_activity(now); }
 
  private:
   // Clients by name, then daemons by id.
@@ -50,6 +52,7 @@ class SessionTable {
   };
   using Index = std::set<SessionRecord*, Order>;
 
+  TimePoint find_origin_time(const Downstream& sender, const pb::DaemonNotice& notice) const;
   Status add_attached_session(Downstream& forwarder, const pb::DownstreamReport::Subscriber& attached);
   void add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session);
   void remove_session(Downstream& downstream, uint64_t sender_id);
@@ -63,6 +66,7 @@ class SessionTable {
   Index index_;
   std::map<std::string, size_t> relay_session_counts_;  // By name, over all connections of a relay.
   NoticeLimiter notice_limiter_;
+  StallDetector stall_detector_;
   uint64_t last_id_ = 0;
 };
 

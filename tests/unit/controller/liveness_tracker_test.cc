@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/blocklist_expiry.h"
+#include "feed/daemon_notices.h"
 #include "map/keys.h"
 #include "records/record_set.h"
 
@@ -115,6 +116,37 @@ class Liveness : public testing::Test {
   LivenessTracker tracker{records, {}};
   ServiceTime now{};
 };
+
+TEST_F(Liveness, IgnoresAFailureReportThatItsWithdrawalHasOvertaken) {
+  std::vector<pb::DaemonNoticeBatch::Entry> renewed_reports;
+  for (const DaemonId id : {4, 8}) {
+    std::vector<pb::DaemonNoticeBatch::Entry> entries;
+    feed::DaemonNotices notices(
+        id, "instance", [&](const auto& notice) { *entries.emplace_back(make_entry(id)).mutable_notice() = notice; });
+    notices.report_failure(records, 0);
+    notices.withdraw_report(0);
+    notices.report_failure(records, 0);
+    tracker.add_notice(entries.at(1), now);
+    tracker.add_notice(entries.at(0), now);
+    renewed_reports.push_back(entries.at(2));
+  }
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
+  for (const auto& entry : renewed_reports) tracker.add_notice(entry, now);
+  EXPECT_THAT(list_confirmed_failures(), SizeIs(1));
+}
+
+TEST_F(Liveness, ShutdownNoticeDoesNotEndALaterBootOfTheSameProcess) {
+  auto entry = make_entry(0);
+  feed::DaemonNotices notices(0, "instance", [&](const auto& notice) { *entry.mutable_notice() = notice; });
+  notices.request_shutdown();
+  notices.repeat_notices(records, {});
+  tracker.add_notice(entry, now);
+  EXPECT_THAT(tracker.list_failures(now), SizeIs(1));
+  daemons[0].up_from_epoch = kBootEpoch + 2;
+  set_up_state(0, true);
+  tracker.add_notice(entry, now);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
 
 TEST_F(Liveness, FailureNamesItsFirstReportersUnlessTheModuleRejectsThem) {
   daemons[0].features = 1;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "feed/freshness.h"
+
+// A notice can wait for any time in a socket or in a paused process. Each receiver therefore converts its
+// `origin_time_ns` to the local clock, and the controller ignores an old notice.
+namespace clustermap::feed {
+
+inline constexpr Duration kMaxNoticeAge = std::chrono::seconds(3);
+
+// Never returns 0, which denotes an absent reading.
+uint64_t encode_clock_reading(TimePoint time);
+
+// Converts the times of one sender by its least delayed reading of the last 5 to 10 s. Older readings expire, because
+// a clock can stop, as in a frozen virtual machine. A gap between readings counts as at most 1 s of that period.
+class SenderClock {
+ public:
+  void add_reading(uint64_t clock_ns, TimePoint now);
+  bool has_reading() const { return offset_ != Duration::max(); }
+  // Requires has_reading(). The result is at most `now`.
+  TimePoint convert_time(uint64_t clock_ns, TimePoint now) const;
+
+ private:
+  // The minimum of the local time minus the reading, in the current window and in the previous one.
+  Duration offset_ = Duration::max();
+  Duration previous_offset_ = Duration::max();
+  Duration window_duration_{};
+  TimePoint reading_time_;
+};
+
+// Dates the notices of senders without clock readings, such as those of release 0.4.
+class StallDetector {
+ public:
+  // A gap of 2 s between two calls is a stall.
+  void record_activity(TimePoint now);
+  // Returns the start of a stall until 1 s after its end, while the queued input is read, and otherwise `now`.
+  TimePoint get_earliest_send_time(TimePoint now) const;
+
+ private:
+  bool is_stalled(TimePoint now) const;
+
+  TimePoint activity_time_ = TimePoint::max();
+  TimePoint stall_start_time_;
+  TimePoint backlog_end_time_ = TimePoint::min();
+};
+
+}  // namespace clustermap::feed
