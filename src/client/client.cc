@@ -9,6 +9,7 @@
 #include "client/past_intervals.h"
 #include "client/serving_gate.h"
 #include "client/subscription_thread.h"
+#include "net/initialize_tls.h"
 #include "os/signal_blocker.h"
 
 namespace clustermap::inline v1 {
@@ -23,6 +24,7 @@ std::jthread start_service(Service& service) {
   return std::jthread([&service](const std::stop_token& stop_token) {
     const std::stop_callback on_stop(stop_token, [&service] { service.stop(); });
     service.run();
+    net::release_tls_thread_state();
   });
 }
 

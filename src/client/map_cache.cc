@@ -9,6 +9,7 @@
 
 #include "client/cache_files.h"
 #include "client/code_hash.h"
+#include "os/fork_blocker.h"
 #include "protocol/framing.h"
 
 namespace clustermap::client {
@@ -108,7 +109,12 @@ VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
 
 SectionMask MapCache::read_permitted_sections() const {
   unsigned sections = kPublishedSections;
-  std::ifstream(directory_ / kPermittedSectionsName) >> sections;
+  std::ifstream file = [] {
+    const os::ForkBlocker fork_blocker;  // A stream's constructor locks the global locale.
+    return std::ifstream();
+  }();
+  file.open(directory_ / kPermittedSectionsName);
+  file >> sections;
   if (sections == kUnknownSections || sections > kPublishedSections) return kPublishedSections;
   // Releases up to 0.4 do not write the file, and a process may end before it has replaced the snapshot.
   return detect_snapshot_sections(directory_, sections);

@@ -119,14 +119,13 @@ struct IndexChanges {
 // The delta's own copy of a value is not aligned, so this reads `records`.
 void add_change(IndexChanges& changes, std::string_view key, const RecordReader& previous, const RecordReader& records,
                 const IndexSources& sources) {
-  static const std::string address_prefix = map::make_address_blocklist_key("");
   changes.sections |= to_mask(get_section(key));
   if (key.starts_with(map::kDaemonPrefix)) {
     changes.topologies.update_daemon(map::find_decoded<fb::Daemon>(previous, key),
                                      map::find_decoded<fb::Daemon>(records, key));
   } else if (key.starts_with(map::kPoolPrefix)) {
     changes.has_pool_change |= changes_pool_indexes(previous, records, key);
-  } else if (key.starts_with(address_prefix)) {
+  } else if (key.starts_with(map::kBlocklistPrefix) && key.starts_with(map::make_address_blocklist_key(""))) {
     const bool exists = records.find_record(key).has_value();
     if (exists == previous.find_record(key).has_value()) return;
     if (!changes.prefix_lengths) changes.prefix_lengths = std::make_shared<map::PrefixLengthIndex>(*sources);

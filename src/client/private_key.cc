@@ -13,6 +13,7 @@
 #include "net/check_allocation.h"
 #include "net/ed25519.h"
 #include "os/files.h"
+#include "os/fork_blocker.h"
 
 namespace clustermap::inline v1 {
 namespace {
@@ -22,6 +23,7 @@ using KeyPtr = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
 using Seed = std::array<unsigned char, net::kEd25519KeyBytes>;
 
 std::string encode_pem(std::string_view seed) {
+  const os::ForkBlocker fork_blocker;
   const auto* seed_bytes = reinterpret_cast<const unsigned char*>(seed.data());
   const KeyPtr key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed_bytes, seed.size()), EVP_PKEY_free);
   const BioPtr output(net::check_allocation(BIO_new(BIO_s_mem())), BIO_free);
@@ -34,6 +36,7 @@ std::string encode_pem(std::string_view seed) {
 }
 
 std::optional<Seed> decode_pem(std::string_view pem) {
+  const os::ForkBlocker fork_blocker;
   const BioPtr input(net::check_allocation(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size()))), BIO_free);
   // OpenSSL's default callback would prompt on the terminal.
   const auto refuse_passphrase = [](char*, int, int, void*) { return -1; };
@@ -65,6 +68,7 @@ PrivateKey::PrivateKey(std::string seed) : seed_(std::move(seed)) {
 }
 
 PrivateKey PrivateKey::generate() {
+  const os::ForkBlocker fork_blocker;
   Seed seed{};
   if (RAND_priv_bytes(seed.data(), seed.size()) != 1) throw ClientError("io_error", "OpenSSL failed to generate a key");
   return PrivateKey(std::string(seed.begin(), seed.end()));

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "feed/release.h"
+#include "os/fork_blocker.h"
 #include "protocol/framing.h"
 
 namespace clustermap::feed {
@@ -378,8 +379,10 @@ std::pair<TimePoint, TimePoint> Subscriber::get_link_confirmation_times() const 
 }
 
 const EpochState& Subscriber::get_held() const {
-  static const EpochState no_epoch;
-  return epoch_ ? epoch_->state : no_epoch;
+  if (epoch_) return epoch_->state;
+  const os::ForkBlocker fork_blocker;
+  static const auto* const no_epoch = new EpochState;  // Never destroyed: an exit handler may use the library.
+  return *no_epoch;
 }
 
 }  // namespace clustermap::feed

@@ -14,6 +14,8 @@
 #include "net/denied_keys.h"
 #include "net/tls_context.h"
 #include "os/files.h"
+#include "os/fork_blocker.h"
+#include "os/thread_object.h"
 #include "protocol/agent.pb.h"
 #include "protocol/framing.h"
 
@@ -42,11 +44,11 @@ Error make_credential_error(std::string_view cause) {
 // bytes. No result of a verification is kept.
 template <typename T>
 std::shared_ptr<T> decode_once(const std::string& bytes, const auto& decode) {
-  thread_local std::map<std::string, std::shared_ptr<T>> objects;
-  if (const auto entry = objects.find(bytes); entry != objects.end()) return entry->second;
-  if (objects.size() == kMaxDecodedCount) objects.clear();
+  const auto objects = os::get_thread_object<std::map<std::string, std::shared_ptr<T>>>();
+  if (const auto entry = objects->find(bytes); entry != objects->end()) return entry->second;
+  if (objects->size() == kMaxDecodedCount) objects->clear();
   std::shared_ptr<T> object = decode();
-  if (object) objects.emplace(bytes, object);
+  if (object) objects->emplace(bytes, object);
   return object;
 }
 
@@ -161,6 +163,7 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
 Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
                                             std::string_view cluster_id, const RecordReader& records,
                                             int64_t unix_time_ms, bool accepts_expired) {
+  const os::ForkBlocker fork_blocker;
   pb::AgentCredential credential;
   pb::AgentCredential::Claims claims;
   if (!parse_message(encoded_credential, credential) || !parse_message(credential.claims(), claims)) {

@@ -8,6 +8,7 @@
 
 #include "net/peer_identity.h"
 #include "os/files.h"
+#include "os/fork_blocker.h"
 
 namespace clustermap::net {
 
@@ -27,7 +28,9 @@ LastLists& get_last_lists() {
 std::set<std::string> parse_denied_keys(const std::filesystem::path& file) {
   std::set<std::string> keys;
   if (!std::filesystem::exists(file)) return keys;
-  std::istringstream lines(os::read_file(file));
+  const std::string contents = os::read_file(file);
+  const os::ForkBlocker fork_blocker;  // A stream's constructor locks the global locale.
+  std::istringstream lines(contents);
   size_t line_number = 1;
   for (std::string line; std::getline(lines, line); ++line_number) {
     const std::string text = line.substr(0, line.find('#'));
@@ -49,6 +52,7 @@ std::filesystem::path get_denied_keys_file(const std::filesystem::path& ca_file)
 
 std::set<std::string> read_denied_keys(const std::filesystem::path& file) {
   std::set<std::string> keys = parse_denied_keys(file);
+  const os::ForkBlocker fork_blocker;
   const std::lock_guard lock(get_last_lists().mutex);
   return get_last_lists().keys_by_file[file] = std::move(keys);
 }
@@ -56,6 +60,7 @@ std::set<std::string> read_denied_keys(const std::filesystem::path& file) {
 std::set<std::string> reload_denied_keys(const std::filesystem::path& file, std::string* error) try {
   return read_denied_keys(file);
 } catch (const std::runtime_error& cause) {
+  const os::ForkBlocker fork_blocker;
   const std::lock_guard lock(get_last_lists().mutex);
   const auto entry = get_last_lists().keys_by_file.find(file);
   if (entry == get_last_lists().keys_by_file.end()) throw;

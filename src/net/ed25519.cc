@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "net/check_allocation.h"
+#include "os/fork_blocker.h"
 #include "os/system_call.h"
 
 namespace clustermap::net {
@@ -22,14 +23,17 @@ unsigned char* to_output(std::string& bytes) { return reinterpret_cast<unsigned 
 
 }  // namespace
 
-SigningKey::SigningKey(std::string_view seed)
-    : key_(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, to_input(seed), seed.size()), EVP_PKEY_free) {
+SigningKey::SigningKey(std::string_view seed) {
+  const os::ForkBlocker fork_blocker;
+  key_.reset(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, to_input(seed), seed.size()),
+             os::kForkSafeDeleter<EVP_PKEY_free>);
   if (!key_) {
     throw std::invalid_argument("an Ed25519 seed has 32 bytes, but this one has " + std::to_string(seed.size()));
   }
 }
 
 std::string SigningKey::get_public_key() const {
+  const os::ForkBlocker fork_blocker;
   std::string public_key(kEd25519KeyBytes, '\0');
   size_t size = public_key.size();
   EVP_PKEY_get_raw_public_key(key_.get(), to_output(public_key), &size);
@@ -37,6 +41,7 @@ std::string SigningKey::get_public_key() const {
 }
 
 std::string SigningKey::sign_message(std::string_view message) const {
+  const os::ForkBlocker fork_blocker;
   const DigestContext context(check_allocation(EVP_MD_CTX_new()), EVP_MD_CTX_free);
   std::string signature(kSignatureBytes, '\0');
   size_t size = signature.size();
@@ -48,6 +53,7 @@ std::string SigningKey::sign_message(std::string_view message) const {
 }
 
 bool verify_signature(std::string_view public_key, std::string_view message, std::string_view signature) {
+  const os::ForkBlocker fork_blocker;
   const std::unique_ptr<EVP_PKEY, void (*)(EVP_PKEY*)> key(
       EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, to_input(public_key), public_key.size()), EVP_PKEY_free);
   const DigestContext context(check_allocation(EVP_MD_CTX_new()), EVP_MD_CTX_free);

@@ -7,11 +7,13 @@
 
 #include "base/encoding.h"
 #include "base/revocation.h"
+#include "os/fork_blocker.h"
 
 namespace clustermap::net {
 
 PeerIdentity get_identity(const X509* certificate) {
   if (certificate == nullptr) return {};
+  const os::ForkBlocker fork_blocker;
   std::array<char, 256> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
   std::string digest(SHA256_DIGEST_LENGTH, '\0');

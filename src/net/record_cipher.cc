@@ -8,6 +8,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "os/thread_object.h"
+
 namespace clustermap::net {
 namespace {
 
@@ -61,20 +63,6 @@ struct ThreadCiphers {
   size_t decryption_index = 0;
 };
 
-// A connection may be closed after the thread-local objects have been destroyed, and on the main thread even after
-// OpenSSL's exit handler. The main thread therefore keeps its ciphers, and another one creates them again.
-std::shared_ptr<ThreadCiphers> get_thread_ciphers() {
-  thread_local ThreadCiphers* ciphers = new ThreadCiphers;
-  struct Owner {
-    ~Owner() {
-      if (gettid() != getpid()) delete std::exchange(ciphers, nullptr);
-    }
-  };
-  thread_local const Owner owner;
-  if (ciphers == nullptr) return std::make_shared<ThreadCiphers>();
-  return {std::shared_ptr<void>(), ciphers};
-}
-
 }  // namespace
 
 CipherKey make_cipher_key(const std::array<unsigned char, 16>& bytes) {
@@ -83,13 +71,13 @@ CipherKey make_cipher_key(const std::array<unsigned char, 16>& bytes) {
 }
 
 void encrypt_body(const CipherKey& key, const CipherNonce& nonce, std::string_view header, std::span<char> body) {
-  check_openssl(
-      get_thread_ciphers()->encryption.try_transform(key, nonce, header, {body.data(), body.size()}, body.data()));
+  check_openssl(os::get_thread_object<ThreadCiphers>()->encryption.try_transform(
+      key, nonce, header, {body.data(), body.size()}, body.data()));
 }
 
 bool try_decrypt_body(const CipherKey& key, const CipherNonce& nonce, std::string_view header, std::string_view body,
                       char* plaintext) {
-  const auto ciphers = get_thread_ciphers();
+  const auto ciphers = os::get_thread_object<ThreadCiphers>();
   size_t& index = ciphers->decryption_index;
   if (ciphers->decryptions[index].get_key_id() != key.id) index = 1 - index;
   return ciphers->decryptions[index].try_transform(key, nonce, header, body, plaintext);

@@ -8,6 +8,7 @@
 #include "net/check_allocation.h"
 #include "net/denied_keys.h"
 #include "os/files.h"
+#include "os/fork_blocker.h"
 
 namespace clustermap::net {
 namespace {
@@ -46,7 +47,8 @@ void check_loaded(int result, std::string_view item, const std::filesystem::path
 }
 
 std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mode) {
-  std::shared_ptr<SSL_CTX> context(check_allocation(SSL_CTX_new(TLS_method())), SSL_CTX_free);
+  const os::ForkBlocker fork_blocker;
+  std::shared_ptr<SSL_CTX> context(check_allocation(SSL_CTX_new(TLS_method())), os::kForkSafeDeleter<SSL_CTX_free>);
   SSL_CTX* handle = context.get();
   const bool verifies_peer = mode == TlsContext::Mode::kVerifyPeer;
   SSL_CTX_set_min_proto_version(handle, verifies_peer ? TLS1_3_VERSION : TLS1_2_VERSION);
@@ -82,6 +84,7 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
 
 // Open connections outlive a reload, so a certificate that the peers refuse would otherwise go unnoticed.
 void verify_own_certificate(SSL_CTX* context, const TlsFiles& files) {
+  const os::ForkBlocker fork_blocker;
   if (files.identity_file.empty()) return;
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
@@ -136,6 +139,7 @@ void TlsContext::reload_authorities() try {
   if (files_.identity_file.empty()) return;
   std::string contents = os::read_file(files_.ca_file);
   if (contents == loaded_ca_contents_) return;
+  const os::ForkBlocker fork_blocker;
   std::shared_ptr<SSL_CTX> context = load_context({.ca_file = files_.ca_file}, mode_);
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context_.get(), static_cast<void*>(&chain));

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "net/record_cipher.h"
+#include "os/fork_blocker.h"
 
 namespace clustermap::net {
 namespace {
@@ -36,6 +37,7 @@ std::array<unsigned char, size> expand_label(const TlsRecordLayer::Secret& secre
   std::string input{0, static_cast<char>(size), static_cast<char>(label.size())};
   input.append(label).append("\0\1"sv);
   TlsRecordLayer::Secret block;
+  const os::ForkBlocker fork_blocker;
   if (HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(input), input.size(), block.data(),
            nullptr) == nullptr) {
     throw std::runtime_error("OpenSSL failed to derive a TLS key");

@@ -14,13 +14,15 @@
 #include "base/encoding.h"
 #include "net/check_allocation.h"
 #include "net/tls_context.h"
+#include "os/fork_blocker.h"
+#include "os/thread_object.h"
 
 namespace clustermap::net {
 
 struct TlsSocket::Handshake {
   ~Handshake() { OPENSSL_cleanse(&secrets, sizeof(secrets)); }
 
-  std::unique_ptr<SSL, void (*)(SSL*)> session{nullptr, SSL_free};
+  std::unique_ptr<SSL, void (*)(SSL*)> session{nullptr, os::kForkSafeDeleter<SSL_free>};
   struct {
     std::optional<TlsRecordLayer::Secret> client;
     std::optional<TlsRecordLayer::Secret> server;
@@ -31,7 +33,11 @@ namespace {
 
 // The ciphertext that the current OpenSSL call of this thread consumes and produces.
 thread_local std::string_view bio_input;
-thread_local std::string bio_output;
+thread_local std::string* bio_output = nullptr;
+
+struct CiphertextBuffer {
+  std::string bytes;
+};
 
 int read_bio(BIO* bio, char* buffer, size_t capacity, size_t* size) {
   BIO_clear_retry_flags(bio);
@@ -42,7 +48,7 @@ int read_bio(BIO* bio, char* buffer, size_t capacity, size_t* size) {
 }
 
 int write_bio(BIO* /*bio*/, const char* data, size_t size, size_t* written_size) {
-  bio_output.append(data, size);
+  bio_output->append(data, size);
   *written_size = size;
   return 1;
 }
@@ -99,6 +105,7 @@ size_t get_max_fragment_length(const SSL* session) {
 
 TlsSocket::TlsSocket(SSL_CTX* context, int descriptor)
     : descriptor_(descriptor), process_id_(getpid()), handshake_(std::make_unique<Handshake>()) {
+  const os::ForkBlocker fork_blocker;
   SSL_CTX_set_keylog_callback(context, capture_secret);
   SSL* session = SSL_new(context);
   handshake_->session.reset(session);
@@ -115,6 +122,7 @@ TlsSocket::TlsSocket(SSL_CTX* context, int descriptor)
 
 TlsSocket::TlsSocket(SSL_CTX* context, int descriptor, const std::string& peer_host, std::string_view alpn_list)
     : TlsSocket(context, descriptor) {
+  const os::ForkBlocker fork_blocker;
   SSL_set_connect_state(handshake_->session.get());
   require_peer_host(handshake_->session.get(), peer_host);
   SSL_set_alpn_protos(handshake_->session.get(), reinterpret_cast<const unsigned char*>(alpn_list.data()),
@@ -152,7 +160,8 @@ Status TlsSocket::read_available(std::string& plaintext) {
 }
 
 Status TlsSocket::write_bytes(std::string_view plaintext) {
-  thread_local std::string ciphertext;
+  const auto buffer = os::get_thread_object<CiphertextBuffer>();
+  std::string& ciphertext = buffer->bytes;
   ciphertext.clear();
   records_.value().encrypt_bytes(plaintext, ciphertext);
   return send_ciphertext(ciphertext);
@@ -171,11 +180,14 @@ Status TlsSocket::flush_output() {
 Status TlsSocket::advance_handshake(std::string_view& ciphertext) {
   SSL* session = handshake_->session.get();
   bio_input = ciphertext;
-  bio_output.clear();
+  const auto buffer = os::get_thread_object<CiphertextBuffer>();
+  bio_output = &buffer->bytes;
+  bio_output->clear();
+  const os::ForkBlocker fork_blocker;
   ERR_clear_error();
   const int error = SSL_get_error(session, SSL_do_handshake(session));
   ciphertext = bio_input;
-  Status sent = send_ciphertext(bio_output);
+  Status sent = send_ciphertext(*bio_output);
   if (error == SSL_ERROR_WANT_READ) return sent;
   if (error != SSL_ERROR_NONE) return make_tls_error(session);
 

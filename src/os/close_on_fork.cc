@@ -7,6 +7,8 @@
 #include <mutex>
 #include <set>
 
+#include "os/fork_blocker.h"
+
 namespace clustermap::os {
 namespace {
 
@@ -15,7 +17,11 @@ struct Registry {
   std::set<int> descriptors;
 };
 
-Registry& get_registry();
+// It is never destroyed, because a global variable may own a descriptor.
+Registry& get_registry() {
+  static auto* const registry = new Registry;
+  return *registry;
+}
 
 // The numbers stay in use, because their owners may still close them.
 void replace_descriptors() {
@@ -26,26 +32,20 @@ void replace_descriptors() {
   }
   // The child may close these numbers and reuse them.
   registry.descriptors.clear();
-  registry.mutex.unlock();
-}
-
-// It is never destroyed, because a global variable may own a descriptor.
-Registry& get_registry() {
-  static Registry* const registry = [] {
-    pthread_atfork([] { get_registry().mutex.lock(); }, [] { get_registry().mutex.unlock(); }, replace_descriptors);
-    return new Registry;
-  }();
-  return *registry;
 }
 
 }  // namespace
 
 CloseOnFork::CloseOnFork(int descriptor) : descriptor_(descriptor) {
+  static std::once_flag registration;
+  std::call_once(registration, [] { pthread_atfork(nullptr, nullptr, replace_descriptors); });
+  const ForkBlocker fork_blocker;
   const std::lock_guard lock(get_registry().mutex);
   get_registry().descriptors.insert(descriptor);
 }
 
 CloseOnFork::~CloseOnFork() {
+  const ForkBlocker fork_blocker;
   const std::lock_guard lock(get_registry().mutex);
   get_registry().descriptors.erase(descriptor_);
 }

@@ -4,9 +4,22 @@
 
 #include <memory>
 
+#include "os/thread_object.h"
 #include "protocol/framing.h"
 
 namespace clustermap {
+namespace {
+
+// Creating a context for each call would cost more than decompressing a few deltas.
+struct Decompressor {
+  Decompressor() {
+    if (!context) throw std::bad_alloc();
+  }
+
+  std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context{ZSTD_createDCtx(), ZSTD_freeDCtx};
+};
+
+}  // namespace
 
 std::string compress_bytes(std::string_view bytes) {
   constexpr int kCompressionLevel = 1;
@@ -20,10 +33,9 @@ std::optional<std::string> decompress_bytes(std::string_view compressed) {
   const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
   if (size > kMaxFrameBytes) return std::nullopt;
   std::string bytes(size, '\0');
-  // Creating a context for each call would cost more than decompressing a few deltas.
-  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  if (!context) throw std::bad_alloc();
-  if (ZSTD_decompressDCtx(context.get(), bytes.data(), size, compressed.data(), compressed.size()) != size)
+  const auto decompressor = os::get_thread_object<Decompressor>();
+  if (ZSTD_decompressDCtx(decompressor->context.get(), bytes.data(), size, compressed.data(), compressed.size()) !=
+      size)
     return std::nullopt;
   return bytes;
 }

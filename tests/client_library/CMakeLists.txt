@@ -11,3 +11,11 @@ target_link_libraries(global-client PRIVATE clustermap::client)
 
 add_executable(allocation-driver allocation_driver.cc)
 target_link_libraries(allocation-driver PRIVATE clustermap::client)
+
+add_executable(exit-handler-client exit_handler_client.c)
+target_link_libraries(exit-handler-client PRIVATE clustermap::client)
+set_target_properties(exit-handler-client PROPERTIES LINKER_LANGUAGE CXX)
+
+add_executable(forking-client forking_client.cc)
+target_link_libraries(forking-client PRIVATE clustermap::client ${CMAKE_DL_LIBS})
+set_target_properties(forking-client PROPERTIES ENABLE_EXPORTS ON)

@@ -34,6 +34,15 @@ def test_client_in_a_global_variable_is_destroyed_at_exit(cluster, open_client, 
         subprocess.run([BINARY_DIRECTORY / "global-client", cluster.client_config_file, key_file], check=True)
 
 
+@pytest.mark.parametrize("program", ["exit-handler-client", "forking-client"])
+def test_library_is_safe_during_exit_and_fork(cluster, open_client, key_file, program):
+    with Host(cluster, "host0") as host:
+        host.attach_client("other")
+        for agent_socket in ("", host.agent.socket_path):
+            command = [BINARY_DIRECTORY / program, cluster.client_config_file, key_file, agent_socket]
+            assert subprocess.run(command, timeout=90).returncode == 0, f"agent_socket={agent_socket}"
+
+
 def test_forked_child_keeps_neither_the_cache_lock_nor_the_session(cluster, open_client, tmp_path):
     with Host(cluster, "host0") as host:
         options = {"cache_directory": tmp_path / "cache", "agent_socket": host.agent.socket_path}

@@ -1,0 +1,79 @@
+#include "os/fork_blocker.h"
+
+#include <pthread.h>
+
+#include <atomic>
+#include <mutex>
+
+namespace clustermap::os {
+namespace {
+
+// A reader-writer lock that a child can reset. Waiters pass in ticket order, so neither side starves the other.
+std::atomic<int> blocking_thread_count = 0;
+std::atomic<int> pending_fork_count = 0;
+std::atomic<int> next_ticket = 0;
+std::atomic<int> current_ticket = 0;
+std::atomic<bool> has_inherited_handlers = false;
+thread_local int nesting_depth = 0;
+
+void wait_for_value(const std::atomic<int>& variable, int expected) {
+  for (int value = variable; value != expected; value = variable) variable.wait(value);
+}
+
+void acquire_ticket_lock() { wait_for_value(current_ticket, next_ticket++); }
+
+void release_ticket_lock() {
+  ++current_ticket;
+  current_ticket.notify_all();
+}
+
+void unblock_forks() {
+  if (--blocking_thread_count == 0) blocking_thread_count.notify_all();
+}
+
+// A fork() counts in `nesting_depth`, so that no thread waits for itself: a signal handler may fork within a
+// ForkBlocker, and the application's pthread_atfork() handlers may create one.
+void prepare_fork() {
+  if (nesting_depth++ > 0) return;
+  ++pending_fork_count;
+  acquire_ticket_lock();
+  wait_for_value(blocking_thread_count, 0);
+}
+
+void resume_parent() {
+  if (--nesting_depth > 0) return;
+  --pending_fork_count;
+  release_ticket_lock();
+}
+
+void reset_child() {
+  blocking_thread_count = --nesting_depth > 0 ? 1 : 0;
+  pending_fork_count = next_ticket = current_ticket = 0;
+  has_inherited_handlers = true;
+}
+
+// A child repeats a std::call_once() that was in progress in its parent.
+void register_handlers() {
+  if (!has_inherited_handlers) pthread_atfork(prepare_fork, resume_parent, reset_child);
+}
+
+}  // namespace
+
+ForkBlocker::ForkBlocker() {
+  static std::once_flag registration;
+  std::call_once(registration, register_handlers);
+  if (nesting_depth++ > 0) return;
+  ++blocking_thread_count;
+  if (pending_fork_count == 0) return;
+  unblock_forks();
+  acquire_ticket_lock();
+  ++blocking_thread_count;
+  release_ticket_lock();
+}
+
+ForkBlocker::~ForkBlocker() {
+  if (nesting_depth == 1) unblock_forks();
+  --nesting_depth;
+}
+
+}  // namespace clustermap::os
