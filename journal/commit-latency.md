@@ -1,6 +1,7 @@
 # Commit latency: hop by hop
 
-Status: partly superseded by [Commit in one round trip](one-round-trip.md). Commit: 66d6dd0.
+Status: partly superseded by [Commit in one round trip](one-round-trip.md). The first two changes were
+[withdrawn](older-epoch-after-power-loss.md). Commit: 66d6dd0.
 
 ## Problem
 

@@ -1,29 +1,49 @@
-# A relay offers an older epoch after a power loss
+# A relay offered an older epoch after a power loss
 
-Admitted by the model that let relays get an epoch [when it is chosen](commit-latency.md). Reproduced, and open.
+Status: fixed, except where no fix is possible. Admitted by the model that let relays get an epoch
+[when it is chosen](commit-latency.md).
 
-A member's relay publishes epoch N before that member has synced it. All members lose power, and this one starts alone. A
-subscriber that saw N, and restarts without a cache, now gets N - 1, marked stale.
+## Symptom
 
-Three promises meet here. With a stalled disk, the member has the same disk whether or not it published N. So one of these
-must give way:
+A subscriber saw epoch N. All members lost power, and its member started alone. The subscriber restarted without a cache,
+and got N - 1, marked stale.
 
-| Change | What it breaks |
-| --- | --- |
-| Publish only after the local sync, or after a synced note that an epoch is coming | One slow disk delays no subscriber |
-| Serve no subscriber after an unclean restart until there is a quorum | Without quorum, subscribers are served stale maps |
-| None | The relay's epochs never decrease, for a subscriber that remembers none |
+## Cause
 
-Neither change would help that subscriber. It may equally restart against a member that was cut off before N, which no
-member can prevent. Only its own state can order its two runs: with a `cache_directory`, it waits for a confirmed map. One
-without a cache sees that the map is stale, and can wait until it is not. So the third row stays.
+Relays got each epoch up to 10 ms before their member synced it.
 
-A model that reviewed this built the first change, and ran it on three real members:
+## Failed attempt
 
-- While one member's disk stalled, its subscriber got no new epoch for 10 s and turned stale. Without the change it got it.
-- A subscriber that had seen epoch 3 restarted without a cache against a member that had stopped earlier, and still got epoch 2.
+Always publishing after the sync stopped the subscribers of a member with a stalled disk, and was reverted.
 
-So it broke a promise and left the symptom, and was reverted. The second change was not built. A SIGKILL also drops the
-batches that wait for the disk, and the fault test requires a member that was killed under load to serve stale subscribers.
+## Fix
 
-`test_relay_offers_no_older_epoch_after_a_power_loss` shows it, and is marked as expected to fail.
+Each seal is synced at once, and the relays wait for that, unless this seal or the last one has taken 20 ms. So a healthy
+member has every epoch that it published, and still serves it without quorum.
+
+A member that publishes ahead of a slow store has a thread write that epoch to `published.bin`, beside `config.toml`. If its
+store lacks the epoch after a restart, its relays refuse subscribers without a map until it has caught up. Refusing them
+after every power loss would have ended stale service where nothing was lost.
+
+## Cost
+
+The sync is in each epoch's delivery again, and no longer shares that of the next command. A disk that turns slow delays its
+subscribers once, by up to 30 ms.
+
+## What cannot be fixed
+
+In each row, the member's disks and the request of a subscriber without state are equal in both runs. Stale service without
+quorum requires the answer N - 1 in the first, so the second gets it too.
+
+| First run | Second run | Preventing the second would make |
+| --- | --- | --- |
+| A member is cut off at N - 1, and no epoch follows | The majority delivers N to the subscriber, which restarts and reaches only that member | Each epoch wait for all members |
+| A member loses power at N - 1 | All its disks stall, it delivers N, and loses power | One slow disk stop subscribers |
+
+Only the subscriber's own state can order its two runs: a `cache_directory`. Without one, it can wait until its map is not stale.
+
+## Test
+
+`APowerLossKeepsTheEpochOfEachMembersRelays` and `ADiskThatIsKnownToBeSlowCostsNoCrossing` in
+`tests/simulation/scenarios/commit_test.cc`. `test_relay_offers_no_older_epoch_after_a_power_loss` passes with a stalled data
+disk, and is an expected failure for the second row.

@@ -18,6 +18,7 @@ class ReplicaUpstream final : public feed::Upstream {
     return gate_.get_confirmation_time(replica_.get_confirmation_time());
   }
   bool is_stale() const override;
+  EpochNumber get_lost_epoch() const override { return replica_.get_status().lost_epoch(); }
   MemberId get_member_id() const override { return replica_.get_status().member_id(); }
   void wait_for_read_barrier(std::function<void()> on_done) override;
   void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;

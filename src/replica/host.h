@@ -13,7 +13,7 @@ using paxos::Duration;
 
 // How far a sealed state has come. Each stage has its own sequence of publications and its own read barriers.
 enum class Stage : uint8_t {
-  kChosen,  // Durable on a majority. After a power loss, this member may have an older state until it has quorum.
+  kChosen,  // Durable on a majority, and on this member unless its disk is slow.
   kSynced,  // Also durable on this member, which therefore never has an older state at this stage.
 };
 

@@ -17,6 +17,8 @@ constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
 constexpr Duration kNeededEpochLifetime = std::chrono::minutes(10);
 // A member whose disk delays a seal for longer reports that its data is stale.
 constexpr Duration kMaxPublicationDelay = std::chrono::seconds(2);
+// Relays get an epoch before its local sync only while a sync takes longer.
+constexpr Duration kMaxAwaitedSyncDelay = std::chrono::milliseconds(20);
 // Large epochs alone, on a disk that keeps up, must not pause the log.
 constexpr Duration kMinBacklogDelay = std::chrono::milliseconds(500);
 // The time for which the process was stopped must not count against a command or a peer.
@@ -214,7 +216,7 @@ void Node::flush_effects() {
     if (leader_) propose_entries();
     handle_core_effects();
     execute_commands();
-    chosen_seal_announcer_.publish_states(buffer_.get_open_sequence());
+    publish_chosen_states();
     host_.flush_output();
     has_effects = progress != std::pair(store_.get_state().applied_index(), sequencer_.get_accepted_index());
   }
@@ -238,15 +240,18 @@ void Node::propose_entries() {
   host_.flush_output();
 }
 
+void Node::publish_chosen_states() {
+  const bool is_disk_slow = synced_seal_announcer_.get_recent_delay() >= kMaxAwaitedSyncDelay;
+  chosen_seal_announcer_.publish_states(is_disk_slow ? buffer_.get_open_sequence() : synced_sequence_);
+}
+
 void Node::publish_states() {
-  chosen_seal_announcer_.publish_states(buffer_.get_open_sequence());
+  publish_chosen_states();
   synced_seal_announcer_.publish_states(synced_sequence_);
   update_quorum();
   for (SealAnnouncer* seal_announcer : {&chosen_seal_announcer_, &synced_seal_announcer_}) {
     seal_announcer->finish_barriers(context_.now - last_leader_time_ < kElectionWaitTimeout);
   }
-  const bool is_awaited = synced_seal_announcer_.is_barrier_blocked() || !has_quorum();
-  if (is_awaited && std::exchange(has_deferred_seal_, false)) buffer_.request_sync(store::Sync::kImmediate);
 }
 
 // Ends what belongs to an earlier ballot.
@@ -357,15 +362,11 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
     ++(result.has_error() ? counters_.rejected_commands : counters_.applied_commands);
     if (result.error().has_fault()) ++counters_.faulted_commands;
   }
-  is_next_seal_urgent_ |= installation->has_urgent_command;
   if (installation->update) add_sealed_state(installation->update);
 }
 
-// Unless it is urgent or a read waits for it, the seal shares the fsync of a later command, which an fsync of its own
-// could delay.
 void Node::add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update) {
-  has_deferred_seal_ = !std::exchange(is_next_seal_urgent_, false);
-  buffer_.request_sync(has_deferred_seal_ ? store::Sync::kDeferred : store::Sync::kImmediate);
+  buffer_.request_sync(store::Sync::kImmediate);
   chosen_seal_announcer_.add_sealed_state(buffer_.get_open_sequence(), update);
   synced_seal_announcer_.add_sealed_state(buffer_.get_open_sequence(), update);
 }

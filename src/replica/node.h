@@ -103,6 +103,7 @@ class Node {
   // Sends `messages` as soon as the answers to the entry's commands have left.
   void apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::OutgoingMessage>& messages);
   void add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update);
+  void publish_chosen_states();
   void publish_states();
   void execute_commands();
   void verify_tentative_entries();
@@ -136,8 +137,6 @@ class Node {
   // Unsynced Paxos writes: the sequence of the write batch, and the core's own.
   std::deque<std::pair<uint64_t, paxos::WriteSequence>> unsynced_writes_;
   uint64_t synced_sequence_ = 0;
-  bool is_next_seal_urgent_ = false;
-  bool has_deferred_seal_ = false;  // No immediate sync has been requested for the latest seal.
   bool is_state_changed_ = false;
   uint64_t access_version_ = 0;
   std::optional<std::string> storage_failure_;

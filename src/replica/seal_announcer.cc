@@ -25,6 +25,7 @@ void SealAnnouncer::add_sealed_state(uint64_t sequence, std::shared_ptr<const pb
 }
 
 void SealAnnouncer::publish_states(uint64_t sequence) {
+  if (!pending_.empty() && pending_.front().sequence <= sequence) last_publication_delay_ = get_delay();
   for (; !pending_.empty() && pending_.front().sequence <= sequence; pending_.pop_front()) {
     PendingState& pending = pending_.front();
     CHECK_INVARIANT(pending.state.epoch >= state_.epoch);
@@ -43,7 +44,6 @@ void SealAnnouncer::publish_states(uint64_t sequence) {
 void SealAnnouncer::add_barrier(paxos::Urgency urgency, BarrierHandler handler) {
   const Duration deadline = context_.now + kBarrierTimeout;
   barriers_.push_back({context_.core.request_read(urgency), deadline, std::move(handler)});
-  if (urgency == paxos::Urgency::kImmediate) last_immediate_ticket_ = barriers_.back().ticket;
 }
 
 void SealAnnouncer::confirm_barriers(paxos::ReadTicket ticket) {

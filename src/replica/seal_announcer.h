@@ -22,15 +22,12 @@ class SealAnnouncer {
   // Calls the handlers of the barriers that have passed or timed out; without `may_wait`, of all barriers.
   void finish_barriers(bool may_wait);
 
-  // An immediate barrier may be waiting for a state that is sealed and not published.
-  bool is_barrier_blocked() const {
-    return confirmed_barrier_count_ > 0 && !pending_.empty() && barriers_.front().ticket <= last_immediate_ticket_;
-  }
-
   const EpochState& get_state() const { return state_; }
   uint64_t get_seal_count() const { return seal_count_; }
   // How long the oldest unpublished seal has waited for the disk.
   Duration get_delay() const { return pending_.empty() ? Duration() : context_.now - pending_.front().seal_time; }
+  // As get_delay(), but at least as long as the last publication has waited.
+  Duration get_recent_delay() const { return std::max(get_delay(), last_publication_delay_); }
   // The writes of the unpublished states, each of which retains the memory of the records that it replaced.
   uint64_t get_pending_write_count() const { return pending_write_count_; }
 
@@ -58,7 +55,7 @@ class SealAnnouncer {
   uint64_t pending_write_count_ = 0;
   std::deque<Barrier> barriers_;
   size_t confirmed_barrier_count_ = 0;
-  paxos::ReadTicket last_immediate_ticket_ = 0;
+  Duration last_publication_delay_{};
 };
 
 }  // namespace clustermap::replica

@@ -100,7 +100,6 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry,
 
   installation_.block.Clear();
   installation_.underestimated_commands.clear();
-  installation_.has_urgent_command = false;
   installation_.write_set.Clear();
   installation_.update.reset();
   const pb::Results& results = installation_.entry;
@@ -150,7 +149,6 @@ void Sequencer::add_result(const pb::Execution& execution, EpochNumber& installe
     installation_.write_set.add_writes()->Swap(&write);
   }
   if (has_published_writes) installed_epoch = store_.get_state().epoch() + 1;
-  installation_.has_urgent_command |= command.is_priority() || command.kind() != pb::Command::MAP;
   if (!outcome_.has_error()) record_membership_change(command);
 
   pb::CommandResult& result = *installation_.block.add_results();

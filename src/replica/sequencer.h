@@ -34,7 +34,6 @@ struct Installation {
   pb::Results entry;
   pb::ResultBlock block;
   std::vector<pb::Command> underestimated_commands;  // One for each result `fuel_underestimated`.
-  bool has_urgent_command = false;                   // A fence, a revocation or a cluster operation.
   pb::WriteSet write_set;                            // Of all commands, in order.
   std::shared_ptr<const pb::StateUpdate> update;     // Present if the entry sealed writes.
 };

@@ -7,6 +7,7 @@ import pytest
 
 from clustermap.subscriber import Subscriber
 from harness import wait_until
+from harness.known_issues import check_promise, mark_known_issue
 from harness.power_loss import cut_power, mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, read_replica_status
 from harness.subscribers import expect_event, grant_client, send_hello
@@ -145,8 +146,7 @@ def test_rollback_of_the_whole_directory_is_detected(create_cluster, mount_disk,
     check_daemons_survive(cluster)
 
 
-class EpochRegression(Exception):
-    pass
+NO_WRITABLE_DISK = mark_known_issue("a member whose disks all stall cannot record what its relays get")
 
 
 def test_metrics_are_served_while_the_instance_table_waits_for_the_disk(create_cluster, mount_disk):
@@ -175,22 +175,27 @@ def test_metrics_are_served_while_the_instance_table_waits_for_the_disk(create_c
         member.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=EpochRegression, reason="relays get an epoch before their member has synced it")
-def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_disk):
+@pytest.mark.parametrize("has_data_disk", [True, pytest.param(False, marks=NO_WRITABLE_DISK)])
+def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_disk, has_data_disk):
     cluster = create_cluster(member_count=3, start=False)
     member = cluster.members[2]
-    disk = mount_disk(member.data_directory)
+    disk = mount_disk(member.data_directory if has_data_disk else member.directory)
     cluster.start()
     credentials = grant_client(cluster, "vm")
     cluster.wait_for_convergence()
+    wait_until((member.directory / "members.bin").exists, "the record of the members")
     addresses = [("127.0.0.1", member.subscriber_port)]
     disk.stall_writes()
     epoch = create_daemons(cluster, [0])["epoch"]
     with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
         subscriber.wait_for_epoch(epoch)
+    if has_data_disk:
+        wait_until(lambda: int.from_bytes((member.directory / "published.bin").read_bytes()) >= epoch, "its record")
     cut_power(cluster.members, [disk])
     member.start()
     with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
-        subscriber.wait_for_epoch(1)
-        if subscriber.state.epoch < epoch:
-            raise EpochRegression(f"epoch {subscriber.state.epoch} follows epoch {epoch}")
+        wait_until(lambda: subscriber.receive_update(0.1) or "has lost epoch" in str(subscriber.last_error), "a result")
+        first_epoch = subscriber.state.epoch
+        check_promise(first_epoch == 0 or first_epoch >= epoch, f"epoch {first_epoch} follows epoch {epoch}")
+        cluster.start()
+        subscriber.wait_for_epoch(epoch)

@@ -138,6 +138,11 @@ Status Publisher::admit_downstream(Downstream& downstream) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("the relay has no quorum, and in its epoch {}", status.error().message)};
   }
+  // A subscriber without a map may have seen the lost epoch before its restart.
+  if (downstream.sent_epoch == 0 && history_.get_newest_epoch() < context_.upstream.get_lost_epoch()) {
+    return Error{ErrorCode::kUnavailable, fmt::format("the member has lost epoch {} in a crash, and needs a quorum",
+                                                      context_.upstream.get_lost_epoch())};
+  }
   if (index_.get_size() >= context_.settings.max_subscribers) {
     return Error{ErrorCode::kOverloaded,
                  fmt::format("the relay process has max_subscribers ({})", context_.settings.max_subscribers)};

@@ -21,6 +21,8 @@ class Upstream {
   // get_state() has every command that was acknowledged before this time.
   virtual TimePoint get_confirmation_time() const = 0;
   virtual bool is_stale() const = 0;
+  // An epoch that this node has offered before a crash and then lost, or 0.
+  virtual EpochNumber get_lost_epoch() const { return 0; }
   // The member at the top of the tree, or 0 if it is unknown.
   virtual MemberId get_member_id() const = 0;
   // Calls `on_done` once get_confirmation_time() has reached the time of this call, or that has failed.

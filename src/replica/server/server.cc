@@ -147,6 +147,7 @@ void Server::flush_node() {
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);
   node_.flush_effects();
+  published_epoch_file_.record_epoch();
   revocations_.record_if_required();
   revocation_gate_.send_due_messages();
   if (checked_access_version_ != node_.get_access_version()) close_revoked_connections();
@@ -205,6 +206,7 @@ void Server::begin_shutdown() {
 
 pb::ReplicaStatus Server::get_status() const {
   pb::ReplicaStatus status = node_.get_status();
+  status.set_lost_epoch(published_epoch_file_.get_lost_epoch());
   status.set_worker_restart_count(worker_.get_restart_count());
   const store::DiskDatabase::Statistics disk = database_.get_statistics();
   auto& metrics = *status.mutable_metrics();

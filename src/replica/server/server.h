@@ -3,6 +3,7 @@
 #include <future>
 
 #include "replica/server/old_copy_notifier.h"
+#include "replica/server/published_epoch_file.h"
 #include "replica/server/revocations.h"
 #include "replica/server/role_service.h"
 #include "store/disk_database.h"
@@ -65,6 +66,7 @@ class Server final : private Host {
   store::DiskDatabase database_;
   Node node_;
   HistoryThread history_thread_{loop_, node_.get_store().get_history()};
+  PublishedEpochFile published_epoch_file_{loop_, config_, node_};
   Revocations revocations_{loop_, config_, tls_context_, node_};
   const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);
   WorkerClient worker_;

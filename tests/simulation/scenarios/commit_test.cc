@@ -50,6 +50,26 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Commit, testing::Range(0, 4));
 
 TEST_P(Commit, EveryMemberHasTheEpochAfterOneRoundTrip) { EXPECT_EQ(count_crossings(), std::pair(2L, 2L)); }
 
+TEST_P(Commit, APowerLossKeepsTheEpochOfEachMembersRelays) {
+  for (Machine* machine : {followers[0], leader}) {
+    const auto get_epoch = [&] { return machine->get_node()->get_published_state(replica::Stage::kChosen).epoch; };
+    const EpochNumber previous_epoch = get_epoch();
+    client.submit_command(*leader, make_map_command("t/0"));
+    ASSERT_TRUE(scheduler.run_until([&] { return get_epoch() > previous_epoch; }, 1s));
+    crash_machines({machine});
+    start_machines({machine});
+    EXPECT_GT(get_epoch(), previous_epoch);
+    scheduler.run_for(3s);
+  }
+}
+
+TEST_P(Commit, ADiskThatIsKnownToBeSlowCostsNoCrossing) {
+  followers[0]->set_sync_latency(200ms);
+  EXPECT_LE(count_crossings().second, 3);
+  scheduler.run_for(3s);
+  EXPECT_EQ(count_crossings(), std::pair(2L, 2L));
+}
+
 TEST_P(Commit, OneStoppedFollowerCostsNoCrossing) {
   crash_machines({followers[0]});
   EXPECT_EQ(count_crossings(), std::pair(2L, 2L));
@@ -78,6 +98,8 @@ TEST_P(Commit, HeavyLoadSharesEpochsAndDelaysNoFence) {
   pb::Command fence = make_map_command("t/1");
   fence.set_is_priority(true);
   const auto& request = run_command(*leader, fence);
+  EXPECT_GE(leader->get_node()->get_store().get_state().epoch(), request.result.value_or(pb::CommandResult()).epoch());
+  scheduler.run_for(3ms);  // For the sync in progress, and that of the seal.
   EXPECT_GE(checker.get_published_epoch(), request.result.value_or(pb::CommandResult()).epoch());
 }
 
