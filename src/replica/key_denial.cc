@@ -25,7 +25,8 @@ std::set<std::string> list_denied_keys(const pb::Command& command) {
   return keys;
 }
 
-Status check_key_denial(const Context& context, const std::set<std::string>& denied_keys) {
+Status check_key_denial(const Context& context, const std::set<std::string>& denied_keys,
+                        const std::function<bool(MemberId)>& has_working_disk) {
   const RecordReader& records = context.sequencer.get_store().get_installed_records();
   std::vector<std::string> losses;
   size_t remaining_count = 0;
@@ -36,6 +37,8 @@ Status check_key_denial(const Context& context, const std::set<std::string>& den
       losses.push_back(fmt::format("member {} presents a denied key", member.id()));
     } else if (!context.is_reachable(member.id()) || (status.state() != "leader" && status.state() != "follower")) {
       losses.push_back(fmt::format("member {} is unreachable or does not vote", member.id()));
+    } else if (!has_working_disk(member.id())) {
+      losses.push_back(fmt::format("member {} does not sync the log to its disk", member.id()));
     } else if (status.key_sha256().empty()) {
       losses.push_back(fmt::format("member {} does not report its key", member.id()));
     } else {
@@ -43,9 +46,11 @@ Status check_key_denial(const Context& context, const std::set<std::string>& den
     }
   }
   if (remaining_count >= context.get_majority_size()) return {};
-  return Error{ErrorCode::kWouldLoseQuorum,
-               fmt::format("{} voters would remain, and a quorum needs {}: {}; issue new certificates first",
-                           remaining_count, context.get_majority_size(), fmt::join(losses, ", "))};
+  return Error{
+      ErrorCode::kWouldLoseQuorum,
+      fmt::format(
+          "{} voters would remain, and a quorum needs {}: {}; issue new certificates or repair those members first",
+          remaining_count, context.get_majority_size(), fmt::join(losses, ", "))};
 }
 
 }  // namespace clustermap::replica

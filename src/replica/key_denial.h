@@ -12,6 +12,7 @@ bool writes_only_revocations(const pb::Command& command);
 // The keys that `command` puts on the deny list.
 std::set<std::string> list_denied_keys(const pb::Command& command);
 // Returns `would_lose_quorum` unless a majority of the voters is working and presents keys that stay permitted.
-Status check_key_denial(const Context& context, const std::set<std::string>& denied_keys);
+Status check_key_denial(const Context& context, const std::set<std::string>& denied_keys,
+                        const std::function<bool(MemberId)>& has_working_disk);
 
 }  // namespace clustermap::replica

@@ -11,6 +11,7 @@ namespace clustermap::replica {
 namespace {
 
 constexpr size_t kMaxIdentifierBytes = 1024;
+constexpr int kMaxLearnerCount = 64;
 constexpr Duration kBootstrapRetryInterval = std::chrono::seconds(1);
 
 std::string make_request_key(const pb::Command& command) {
@@ -55,6 +56,23 @@ std::optional<pb::CommandError> check_remaining_request_ids(const Context& conte
                                 removed_id, incomplete_count, voter_count));
 }
 
+// Checks that the voters which satisfy `has_working_disk` are a majority after a removal or a denial of keys.
+Status check_remaining_quorum(const Context& context, const pb::Command& command,
+                              const std::function<bool(MemberId)>& has_working_disk) {
+  if (!is_membership_command(command)) return check_key_denial(context, list_denied_keys(command), has_working_disk);
+  if (command.kind() != pb::Command::REMOVE_MEMBER) return {};
+  pb::PaxosConfiguration remaining;
+  for (const pb::PaxosMember& member : context.core.get_configuration().members()) {
+    if (member.id() != command.member_id()) *remaining.add_members() = member;
+  }
+  if (paxos::has_majority(remaining, [&](MemberId id) { return context.is_reachable(id) && has_working_disk(id); }))
+    return {};
+  return Error{ErrorCode::kWouldLoseQuorum,
+               fmt::format("without member {}, the reachable voters that sync the log would not be a majority; "
+                           "read each member's health for slow_disk or catching_up",
+                           command.member_id())};
+}
+
 // The description of a finalization names the module of the member that got the request, which a retry need not share.
 Digest compute_activation_hash(bool is_rollback) {
   return compute_sha256({is_rollback ? kRollbackDescription : R"({"type":"upgrade.finalize"})"});
@@ -71,16 +89,22 @@ std::optional<Digest> compute_retry_hash(const pb::Command& command) {
 // A trimmed result has only a prefix of its hash.
 bool matches_result(const Digest& retry_hash, const pb::CommandResult& result) {
   if (is_activation_result(result)) return retry_hash == compute_activation_hash(is_rollback_result(result));
+  // With a request id, this is a finalization whose module was already active.
+  if (result.kind() == pb::Command::CONTINUE_MIGRATION)
+    return retry_hash == compute_activation_hash(/*is_rollback=*/false);
   return result.kind() == pb::Command::CANCEL || to_view(retry_hash).starts_with(result.body_sha256());
 }
 
 void set_answer(pb::SubmitAnswer& answer, const pb::CommandResult& result, const std::optional<Digest>& retry_hash) {
-  if (retry_hash && !matches_result(*retry_hash, result)) {
+  if (!retry_hash || matches_result(*retry_hash, result)) {
+    *answer.mutable_result() = result;
+  } else if (result.error().code() == ErrorCode::kStaleEvidence) {
+    *answer.mutable_refused() = make_error(
+        ErrorCode::kUnavailable, "another command with the request id was open, and ended without a result; retry");
+  } else {
     *answer.mutable_refused() =
         make_error(ErrorCode::kRequestIdReused,
                    fmt::format("the request id belongs to another command, at log_index {}", result.command_index()));
-  } else {
-    *answer.mutable_result() = result;
   }
 }
 
@@ -181,6 +205,7 @@ void Leader::update_held_activation() {
 }
 
 void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
+  sync_monitor_.update_progress();
   bootstrap_cluster(bootstrap_writes);
   if (auto continuation = activations_.make_continuation()) propose_exempt_command(std::move(*continuation));
   if (held_activation_) update_held_activation();
@@ -218,7 +243,7 @@ void Leader::bootstrap_cluster(const pb::WriteSet& bootstrap_writes) {
   propose_exempt_command(std::move(command));
 }
 
-std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) const {
+std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) {
   // A closed connection is known before the core's election timeout, and a refusal is more useful than `unknown`.
   const size_t reachable_count = std::ranges::count_if(
       context_.core.get_configuration().members(),
@@ -226,6 +251,12 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
   if (reachable_count < context_.get_majority_size()) {
     return make_error(ErrorCode::kNoQuorum, fmt::format("{} members are reachable, and a quorum needs {}",
                                                         reachable_count, context_.get_majority_size()));
+  }
+  const auto is_working = [this](MemberId id) { return context_.is_reachable(id) && !sync_monitor_.is_stalled(id); };
+  if (!paxos::has_majority(context_.core.get_configuration(), is_working)) {
+    return make_error(ErrorCode::kNoQuorum,
+                      fmt::format("{} members are reachable, but fewer than {} of them sync the log to their disks",
+                                  reachable_count, context_.get_majority_size()));
   }
   if (context_.sequencer.get_store().get_installed_epoch() == 0) {
     return make_error(ErrorCode::kNoQuorum, "the cluster has not committed its first epoch");
@@ -237,14 +268,22 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
       std::ranges::any_of(submit.commands(), &pb::Command::may_move_pg)) {
     return make_error(ErrorCode::kOverloaded, "changes of placement wait for a guarded command");
   }
-  if (submit.commands_size() == 1 && affects_quorum(submit.commands(0)) && is_membership_changing()) {
+  if (submit.commands_size() == 1 && affects_quorum(submit.commands(0))) {
     const std::string request_key = make_request_key(submit.commands(0));
     if (!open_by_request_key_.contains(request_key) &&
         !context_.sequencer.get_store().get_history().find_result(request_key)) {
-      return check_membership_change(submit.commands(0));
+      return is_membership_changing() ? check_membership_change(submit.commands(0)) : probe_disks(submit.commands(0));
     }
   }
   return std::nullopt;
+}
+
+std::optional<pb::CommandError> Leader::probe_disks(const pb::Command& command) {
+  const auto has_synced_recently = [this](MemberId id) { return sync_monitor_.has_synced_recently(id); };
+  if (find_reason_to_refuse(command) || check_remaining_quorum(context_, command, has_synced_recently))
+    return std::nullopt;
+  sync_monitor_.propose_probe();
+  return make_error(ErrorCode::kUnavailable, "a majority of the remaining voters has not synced a recent entry yet");
 }
 
 void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
@@ -400,6 +439,12 @@ std::optional<pb::CommandError> Leader::check_membership_change(const pb::Comman
       return make_error(ErrorCode::kAlreadyExists,
                         fmt::format("member id {} belonged to a removed member; use a new id", command.member_id()));
     }
+    if (std::ranges::count_if(context_.core.get_configuration().members(), &pb::PaxosMember::learner) >=
+        kMaxLearnerCount) {
+      return make_error(
+          ErrorCode::kLimitExceeded,
+          fmt::format("{} added members have not caught up; start or remove one first", kMaxLearnerCount));
+    }
     const auto endpoint = net::parse_member_endpoint(command.member_address());
     if (!endpoint) return make_error(ErrorCode::kInvalidArgument, endpoint.error().message);
   }
@@ -408,9 +453,10 @@ std::optional<pb::CommandError> Leader::check_membership_change(const pb::Comman
       context_.sequencer.get_active_module() != context_.members.get_status(context_.member_id).offered_module()) {
     return make_error(ErrorCode::kUpgradeBlocked, "finalize the upgrade before changing a member's address");
   }
-  const Status status = is_membership_command(command)
-                            ? context_.core.check_membership_change(to_membership_change(command))
-                            : check_key_denial(context_, list_denied_keys(command));
+  Status status;
+  if (is_membership_command(command)) status = context_.core.check_membership_change(to_membership_change(command));
+  if (status)
+    status = check_remaining_quorum(context_, command, [this](MemberId id) { return !sync_monitor_.is_stalled(id); });
   if (!status) return make_error(status.error().code, status.error().message);
   const auto& members = context_.core.get_configuration().members();
   const auto is_voter = [](const pb::PaxosMember& member) { return !member.learner(); };
@@ -436,6 +482,8 @@ std::optional<pb::CommandError> Leader::check_transfer(const pb::Command& comman
   if (target->learner() || !context_.is_reachable(target_id) || !status.is_reachable || status.is_recovering) {
     return make_error(ErrorCode::kUnavailable, fmt::format("member {} is unreachable or catching up", target_id));
   }
+  if (sync_monitor_.is_stalled(target_id))
+    return make_error(ErrorCode::kUnavailable, fmt::format("member {} does not sync the log to its disk", target_id));
   return std::nullopt;
 }
 

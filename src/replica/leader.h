@@ -8,6 +8,7 @@
 #include "replica/order_conditions.h"
 #include "replica/placement_hold.h"
 #include "replica/proposer.h"
+#include "replica/sync_monitor.h"
 
 namespace clustermap::replica {
 
@@ -26,7 +27,7 @@ class Leader {
   PublicationLimiter& get_publication_limiter() { return queue_.get_publication_limiter(); }
 
   // Returns the reason if `submit` cannot be handled now but probably can soon.
-  std::optional<pb::CommandError> find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) const;
+  std::optional<pb::CommandError> find_reason_to_decline(const pb::ReplicaRequest::Submit& submit);
   void handle_forward(MemberId origin_id, pb::Forward forward);
   // This member's worker has executed the unresolved command `index`.
   void record_execution(CommandIndex index, uint64_t fuel_used);
@@ -59,6 +60,8 @@ class Leader {
     absl::InlinedVector<Waiter, 1> waiters;
   };
 
+  // A stalled disk does not show in an idle cluster, so `command` is declined until the voters that it relies on sync.
+  std::optional<pb::CommandError> probe_disks(const pb::Command& command);
   // Either sets `answer` or registers `waiter`.
   void handle_command(pb::Command& command, Waiter waiter, const std::optional<pb::CommandError>& overload,
                       bool is_exempt, pb::SubmitAnswer& answer);
@@ -97,6 +100,7 @@ class Leader {
   AdmissionQueue queue_;
   FaultedCommands faulted_commands_;
   PlacementHold placement_hold_;
+  SyncMonitor sync_monitor_{context_};
   OrderConditions order_conditions_;
   ActivationGate activations_;
   std::unique_ptr<OpenCommand> held_activation_;

@@ -32,6 +32,27 @@ def test_cancellation_binds_request_id_after_stale_evidence(cluster):
     assert answer.result == answers[1].result
 
 
+def test_stale_evidence_is_no_reuse_of_a_request_id(cluster):
+    leader = cluster.wait_for_leader()
+    command = make_local_command(b'{"type": "feature.require", "feature": "acting_sets"}', evidence=b"f0\nd1\n")
+    other_command = command | {"body": json.dumps(make_daemon_command(0)).encode(), "evidence": b""}
+    first, second = submit_commands(leader, [command, other_command])
+    assert first.result.error.code == b"stale_evidence"
+    assert second.refused.retryable
+
+    [answer] = submit_commands(leader, [other_command])
+    assert answer.HasField("result") and not answer.result.HasField("error")
+
+
+def test_retry_of_a_redundant_finalization_gets_its_result(create_cluster):
+    member = create_cluster(member_count=1).members[0]
+    first, second = (member.send_request("POST", "/v1/upgrade/finalize", {}, request_id="id") for _ in range(2))
+    assert first.status == 200
+    assert second.json == first.json
+    transfer = member.send_request("POST", "/v1/leader/transfer", {"member_id": 1}, request_id="id")
+    assert transfer.json["error"]["code"] == "request_id_reused"
+
+
 @contextlib.contextmanager
 def start_upload(member, body_size):
     """Sends all but the last byte of a request."""

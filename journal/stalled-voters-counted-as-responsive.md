@@ -1,0 +1,20 @@
+# Voters with stalled disks counted as responsive
+
+**Found by.** A model testing the core with frozen file systems.
+
+**Symptom.** With two of five disks stalled, the removal of a third member was applied, and no write succeeded afterwards. A
+denial of a key did the same. With three stalled, new writes got `unknown` and were applied after the outage.
+
+**Cause.** The leader counted heartbeat replies, which need no disk.
+
+**Fix.** `SyncMonitor` counts a voter as stalled if it has unsynced entries and has synced none for 2 s. Such a voter counts
+for no removal, denial or new write, and gets no leadership. An idle cluster shows no stall, so a removal or denial also
+needs a sync within the last 2 s by a majority of the remaining voters, for which the leader proposes an empty entry. No
+message changed, so this covers followers of 0.4. The leader does not step down, because an election needs the same disks.
+
+**Cost.** In an idle cluster, a removal or denial takes one more fsync and a retry after 10 ms. It gets a retryable 503 if that
+takes over 1 s. A voter that waits for a snapshot counts as stalled, so a removal that needs its vote is refused until then.
+
+**Not done.** `slow_disk` still needs a pending epoch, so health may show only `no_quorum` while a majority stalls.
+
+**Tests.** `tests/simulation/scenarios/stalled_disk_test.cc`, and `test_key_denial_does_not_rely_on_a_stalled_voter`.

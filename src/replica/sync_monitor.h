@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "replica/context.h"
+
+namespace clustermap::replica {
+
+// Tells a leader which voters sync the log. A member whose disk hangs still answers heartbeats.
+class SyncMonitor {
+ public:
+  explicit SyncMonitor(const Context& context) : context_(context) {}
+
+  void update_progress();
+  // Proposes an empty entry, which every voter has to sync, unless it has just done so.
+  void propose_probe();
+  // Whether the voter has unsynced entries, and has synced none for kStallTimeout.
+  bool is_stalled(MemberId voter_id) const;
+  // Whether the voter has synced an entry within kStallTimeout.
+  bool has_synced_recently(MemberId voter_id) const;
+
+ private:
+  static constexpr Duration kStallTimeout = std::chrono::seconds(2);
+  static constexpr Duration kProbeInterval = std::chrono::milliseconds(250);
+
+  struct Progress {
+    paxos::LogIndex durable_index;
+    Duration wait_start_time;  // For the next sync.
+    Duration sync_time = paxos::kDistantPast;
+  };
+
+  const Context& context_;
+  std::map<MemberId, Progress> voters_;
+  Duration next_probe_time_{};
+};
+
+}  // namespace clustermap::replica

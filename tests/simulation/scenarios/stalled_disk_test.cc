@@ -1,0 +1,52 @@
+// Members that answer heartbeats while their disks sync nothing.
+#include "scenario.h"
+
+namespace clustermap::simulation {
+namespace {
+
+class StalledDisk : public Scenario {
+ protected:
+  const Client::Request& remove_member(const Machine* member) {
+    return run_command(*leader, make_member_command(pb::Command::REMOVE_MEMBER, member->get_id()));
+  }
+
+  void set_sync_latency(int follower_count, Duration latency) {
+    for (int index = 0; index < follower_count; ++index) followers[index]->set_sync_latency(latency);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StalledDisk, testing::Range(0, 3));
+
+TEST_P(StalledDisk, CountsForNoRemovalOrTransfer) {
+  set_sync_latency(2, 60s);
+  ASSERT_TRUE(client.wait_for_write({leader}, 1s));
+  scheduler.run_for(3s);
+  EXPECT_FALSE(remove_member(followers[2]).result);
+  EXPECT_FALSE(run_command(*leader, make_member_command(pb::Command::TRANSFER_LEADER, followers[0]->get_id())).result);
+  EXPECT_TRUE(remove_member(followers[0]).result);
+  EXPECT_TRUE(client.wait_for_write({leader}, 1s));
+}
+
+TEST_P(StalledDisk, CountsForNoRemovalInAnIdleCluster) {
+  set_sync_latency(2, 60s);
+  scheduler.run_for(3s);
+  EXPECT_FALSE(remove_member(followers[2]).result);
+  EXPECT_TRUE(client.wait_for_write({leader}, 1s));
+}
+
+TEST_P(StalledDisk, SlowDisksPermitARemoval) {
+  set_sync_latency(4, 600ms);
+  scheduler.run_for(3s);
+  EXPECT_TRUE(remove_member(followers[2]).result);
+}
+
+TEST_P(StalledDisk, NewWritesAreRefusedWhileAMajorityStalls) {
+  set_sync_latency(3, 20s);
+  client.submit_command(*leader, make_map_command("t/0"));
+  scheduler.run_for(3s);
+  for (Machine* member : {leader, followers[3]}) EXPECT_FALSE(run_command(*member, make_map_command("t/1")).result);
+  set_sync_latency(3, 1ms);
+  EXPECT_TRUE(wait_for_write(30s));
+}
+
+}  // namespace
+}  // namespace clustermap::simulation
