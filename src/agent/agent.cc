@@ -158,6 +158,7 @@ class Agent final : Environment, client::SessionListener {
   }
 
   bool is_failing() const { return indexer_.get_state() == client::EpochIndexer::State::kFailed; }
+  bool lacks_resources() const { return is_failing() && indexer_.get_error().code == ErrorCode::kIoError; }
 
   void handle_epoch(const feed::VerifiedEpochPtr& epoch) override {
     indexer_.add_epoch(epoch);
@@ -175,16 +176,23 @@ class Agent final : Environment, client::SessionListener {
 
   void advance_indexer() {
     const client::EpochIndexer::State previous_state = indexer_.get_state();
+    const bool lacked_resources = lacks_resources();
     if (indexer_.try_advance(session_->has_caught_up(), get_time())) {
       dispatcher_.handle_epoch(indexer_.get_epoch());
       indexer_.drain_epochs(std::bind_front(&StateDirectory::store_epoch, &state_directory_));
       if (!server_->is_serving()) start_service_if_ready();
     }
-    if (indexer_.get_state() == previous_state) return;
+    if (indexer_.get_state() == previous_state && lacks_resources() == lacked_resources) return;
     if (!is_failing()) return forward_confirmation();
     was_sampled_stale_ = true;
+    if (lacks_resources()) {
+      // No record is the cause, so the subscribers can index the epoch on a direct connection.
+      server_->suspend_service({ErrorCode::kUnavailable, indexer_.get_error().message});
+    } else {
+      store_.set_failing(true);
+      if (lacked_resources) start_service_if_ready();
+    }
     spdlog::error("index_failed reason={}", indexer_.get_error().message);
-    store_.set_failing(true);
     report_metrics();
   }
 
@@ -244,7 +252,7 @@ class Agent final : Environment, client::SessionListener {
   }
 
   void start_service_if_ready() {
-    if (!admission_ || store_.get_state().epoch == 0) return;
+    if (!admission_ || store_.get_state().epoch == 0 || lacks_resources()) return;
     const Result<map::IpAddress> address = map::parse_ip_address(admission_->observed_address());
     if (!address) throw std::runtime_error("the relay's observed_address: " + address.error().message);
     dispatcher_.set_source_address(*address);

@@ -128,6 +128,24 @@ def test_readers_of_a_failing_agent_keep_their_map_and_do_not_connect(cluster, k
         assert agent.process.poll() is None
 
 
+@pytest.mark.parametrize("exits", [False, True], ids=["agent_recovers", "agent_exits"])
+def test_readers_of_an_agent_without_memory_connect_directly(cluster, exits):
+    with Host(cluster, f"memory-{exits}", "clustermapd-faults") as host:
+        reader = host.attach_client("vm")
+        try:
+            epoch = create_pool(cluster, "inject.index.bad_alloc")
+            wait_until(lambda: "cannot index" in host.agent.log_file.read_text(), "the agent's error")
+            if exits:
+                host.agent.stop(signal.SIGKILL)
+            for each_reader in (reader, host.start_reader(client_name="vm")):
+                each_reader.wait_for_epoch(epoch)
+                each_reader.wait_for_status(error="ok", is_stale=False, uses_agent=False)
+        finally:
+            epoch = delete_pool(cluster, "inject.index.bad_alloc")
+        if not exits:
+            reader.wait_until_attached().wait_for_epoch(epoch)
+
+
 def test_an_agent_takes_the_newest_map_after_a_crash_on_a_delta(cluster, host):
     reader = host.attach_client("vm", program=READER)
     # The indexes of a whole map do not read this record.

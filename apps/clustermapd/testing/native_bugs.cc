@@ -29,6 +29,7 @@ void run_requested_bug(std::string_view step_name, std::string_view key, std::st
   volatile char zero = 0;
   char* volatile null_pointer = nullptr;
   if (is_requested("throw")) throw std::out_of_range("injected exception");
+  if (is_requested("bad_alloc")) throw std::bad_alloc();
   if (is_requested("abort")) std::abort();
   // NOLINTNEXTLINE(clang-analyzer-core.NullDereference): this is the injected bug.
   if (is_requested("null_dereference")) *null_pointer = 1;
