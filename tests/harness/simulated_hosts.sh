@@ -48,7 +48,8 @@ stop_unit() {
 systemctl() {
   case ${*:1:$#-1} in
     enable) ;;
-    start | 'enable --now') start_unit "${!#}" ;;
+    'is-active --quiet') [[ -e pid ]] ;;
+    start | 'enable --now') [[ -e pid ]] || start_unit "${!#}" ;;
     stop) stop_unit ;;
     'disable --now') [[ ! -e pid ]] || stop_unit ;;
     restart) { [[ ! -e pid ]] || stop_unit; } && start_unit "$2" ;;
