@@ -1,6 +1,7 @@
 #include "peering.h"
 
 #include <algorithm>
+#include <ranges>
 #include <thread>
 
 namespace object_store {
@@ -29,7 +30,7 @@ std::set<DaemonId> Peering::activate_pg() {
   query_copies(pg_.mapping.up);
   // The latest comes first, so that an error names the daemons with the latest writes.
   const std::vector<clustermap::PgInterval> intervals = query_past_intervals();
-  for (auto interval = intervals.rbegin(); interval != intervals.rend(); ++interval) check_interval(*interval);
+  for (const clustermap::PgInterval& interval : std::views::reverse(intervals)) check_interval(interval);
 
   // The map with the new acting set starts another interval, whose primary peers again.
   if (const std::vector<DaemonId> chosen_ids = choose_acting_set(); chosen_ids != acting_ids) {
