@@ -55,6 +55,8 @@ void FaultTracker::record_fault(const pb::Invocation& invocation, const pb::Comm
 }
 
 void FaultTracker::handle_shared_report(std::string_view payload) {
+  // A report has the request's body, and stale records may still accept a revoked token.
+  if (replica_.is_stale()) return;
   pb::FaultReport report;
   if (parse_message(payload, report)) list_.add_report(std::move(report));
 }

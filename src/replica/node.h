@@ -67,6 +67,7 @@ class Node {
   bool is_suspect() const { return needs_catch_up_ || core_->is_suspect(); }
   // The published state is current, as far as this member can know without a read barrier.
   bool has_quorum() const;
+  CommandIndex get_synced_command_index() const { return synced_seal_announcer_.get_command_index(); }
   MemberId get_leader_id() const { return storage_failure_ ? 0 : core_->get_leader_id(); }
   bool has_open_submissions() const { return !forwarder_.is_idle(); }
   bool has_unresolved_commands() const { return sequencer_.get_accepted_index() > sequencer_.get_installed_index(); }

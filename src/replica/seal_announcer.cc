@@ -21,7 +21,7 @@ void SealAnnouncer::add_sealed_state(uint64_t sequence, std::shared_ptr<const pb
                                       : store.get_sealed_state().records.get_record_count();
   pending_write_count_ += write_count;
   pending_.push_back({sequence, store.get_state().seal_count(), context_.now, store.get_sealed_state(),
-                      std::move(update), write_count});
+                      std::move(update), write_count, context_.sequencer.get_installed_index()});
 }
 
 void SealAnnouncer::publish_states(uint64_t sequence) {
@@ -32,6 +32,7 @@ void SealAnnouncer::publish_states(uint64_t sequence) {
     const bool is_new_epoch = pending.state.epoch != state_.epoch;
     state_ = std::move(pending.state);
     seal_count_ = pending.seal_count;
+    command_index_ = pending.command_index;
     pending_write_count_ -= pending.write_count;
     if (pending.update && (pending.update->has_delta() || !is_new_epoch)) {
       context_.host.publish_update(stage_, *pending.update);
@@ -39,6 +40,8 @@ void SealAnnouncer::publish_states(uint64_t sequence) {
       context_.host.publish_snapshot(stage_);
     }
   }
+  if (pending_.empty() && !context_.sequencer.get_store().has_unsealed_writes())
+    command_index_ = context_.sequencer.get_installed_index();
 }
 
 void SealAnnouncer::add_barrier(paxos::Urgency urgency, BarrierHandler handler) {
@@ -50,7 +53,9 @@ void SealAnnouncer::confirm_barriers(paxos::ReadTicket ticket) {
   const store::StateStore& store = context_.sequencer.get_store();
   const uint64_t required_seal_count = store.get_state().seal_count() + (store.has_unsealed_writes() ? 1 : 0);
   while (confirmed_barrier_count_ < barriers_.size() && barriers_[confirmed_barrier_count_].ticket <= ticket) {
-    barriers_[confirmed_barrier_count_++].required_seal_count = required_seal_count;
+    Barrier& barrier = barriers_[confirmed_barrier_count_++];
+    barrier.required_seal_count = required_seal_count;
+    barrier.command_index = context_.sequencer.get_installed_index();
   }
 }
 
@@ -58,6 +63,7 @@ void SealAnnouncer::finish_barriers(bool may_wait) {
   while (!barriers_.empty()) {
     const bool is_passed = barriers_.front().required_seal_count <= seal_count_;
     if (!is_passed && may_wait && context_.now < barriers_.front().deadline) return;
+    if (is_passed) command_index_ = std::max(command_index_, barriers_.front().command_index);
     const BarrierHandler handler = std::move(barriers_.front().handler);
     barriers_.pop_front();
     if (confirmed_barrier_count_ > 0) --confirmed_barrier_count_;

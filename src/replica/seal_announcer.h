@@ -24,6 +24,8 @@ class SealAnnouncer {
 
   const EpochState& get_state() const { return state_; }
   uint64_t get_seal_count() const { return seal_count_; }
+  // A command up to which the published state has all writes. It covers every barrier that has passed.
+  CommandIndex get_command_index() const { return command_index_; }
   // How long the oldest unpublished seal has waited for the disk.
   Duration get_delay() const { return pending_.empty() ? Duration() : context_.now - pending_.front().seal_time; }
   // As get_delay(), but at least as long as the last publication has waited.
@@ -39,18 +41,21 @@ class SealAnnouncer {
     EpochState state;
     std::shared_ptr<const pb::StateUpdate> update;
     uint64_t write_count;
+    CommandIndex command_index;
   };
   struct Barrier {
     paxos::ReadTicket ticket;
     Duration deadline;
     BarrierHandler handler;
     uint64_t required_seal_count = UINT64_MAX;
+    CommandIndex command_index = 0;  // The last installed command at the confirmation.
   };
 
   const Context& context_;
   const Stage stage_;
   EpochState state_;
   uint64_t seal_count_;
+  CommandIndex command_index_ = context_.sequencer.get_installed_index();
   std::deque<PendingState> pending_;
   uint64_t pending_write_count_ = 0;
   std::deque<Barrier> barriers_;

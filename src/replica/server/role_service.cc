@@ -51,8 +51,20 @@ pb::ReplicaEvent make_status_event(pb::ReplicaStatus status) {
   return event;
 }
 
-HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_epoch, const Request& request,
-                                        const store::History& history) {
+// Omits the commands after `last_index`.
+pb::ReplicaEvent::Results list_results(const store::History& history, Request::ListResults query,
+                                       CommandIndex last_index) {
+  if (query.descending() && (query.first_command_index() == 0 || query.first_command_index() > last_index))
+    query.set_first_command_index(last_index);
+  pb::ReplicaEvent::Results page = history.list_results(query);
+  auto& results = *page.mutable_results();
+  while (!results.empty() && results.rbegin()->command_index() > last_index) results.RemoveLast();
+  if (page.next_command_index() > last_index) page.clear_next_command_index();
+  return page;
+}
+
+HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_epoch, CommandIndex last_index,
+                                        const Request& request, const store::History& history) {
   pb::ReplicaEvent event;
   if (history.needs_missing_rows(request)) {
     event = make_error_event(make_error(
@@ -63,7 +75,7 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
     *reply->mutable_epochs() = read_epoch_page(history, request.get_epochs(), newest_epoch);
     return reply;
   } else if (request.has_list_results()) {
-    *event.mutable_results() = history.list_results(request.list_results());
+    *event.mutable_results() = list_results(history, request.list_results(), last_index);
   } else if (request.has_get_result()) {
     pb::ReplicaEvent::Results& results = *event.mutable_results();
     const std::string key =
@@ -173,8 +185,11 @@ void RoleService::read_history(SessionId id, const Request& request) {
                                     [this, id, request, sender] { send_backup_chunk(id, request, sender); });
   }
   const EpochNumber newest_epoch = node_.get_published_state(role_connection.get_stage()).epoch;
+  // The gateway authenticates by the synced state, and a later command may have revoked the reader's token.
+  const CommandIndex last_index =
+      role_connection.role == pb::ROLE_GATEWAY ? node_.get_synced_command_index() : CommandIndex(UINT64_MAX);
   HistoryThread& thread = role_connection.role == pb::ROLE_RELAY ? relay_history_thread_ : history_thread_;
-  thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, request),
+  thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, last_index, request),
                   [this, id](const google::protobuf::MessageLite& reply) {
                     if (role_connections_.contains(id))
                       role_connections_.at(id).channel->connection->send_message(reply);
