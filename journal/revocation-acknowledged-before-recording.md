@@ -20,6 +20,11 @@ after it reported the revocation's epoch, which is three of its write intervals.
 majority is upgraded. Such a member reports a failed or slow write in no message, so the only stricter rule would
 acknowledge no revocation during that time.
 
+**A member's own removal** is still exempt, because its peers close its connections before they can confirm. Accepting it
+as a peer for 1 s more closed that gap, but `test_removed_member_is_disconnected_and_refused` then failed once. Its log
+shows an open connection that outlived the refusal of new ones, over which later epochs can arrive. A fix should let only
+the confirmations pass in that second. The expected failure is in `test_revocation.py`.
+
 **Retries without quorum** got 504 for a while, because the member could not ask its peers. That broke the promise that a
 retry gets its recorded result on any member, so it is reverted. Such an answer does not prove the recording.
 

@@ -278,6 +278,21 @@ def test_denial_of_the_leaders_key_moves_the_leadership(cluster):
     cluster.wait_for_leader()
 
 
+class UnrecordedRemoval(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=UnrecordedRemoval, reason="a member does not wait for its own removal")
+def test_member_acknowledges_its_own_removal_only_after_the_recording(cluster):
+    leader = cluster.wait_for_leader()
+    removed, follower = (member for member in cluster.members if member is not leader)
+    cluster.wait_for_convergence()
+    for member in (leader, follower):
+        (member.directory / "revocations.bin").mkdir()
+    if removed.send_request("DELETE", f"/v1/members/{removed.id}").json["status"] == "applied":
+        raise UnrecordedRemoval("no remaining member has written revocations.bin")
+
+
 def test_revocations_survive_the_restore_of_an_older_backup(cluster):
     survivor, other, removed = cluster.members
     relay = cluster.create_relay("edge")
