@@ -6,7 +6,8 @@ A lead of a model testing the CLI.
 
 **Cause.** `parse_duration` ignored the case of units. To systemd, `M` is a month.
 
-**Fix.** A capital `M` is refused as ambiguous, unless hours or seconds stand beside it, as in `1H30M`.
+**Fix.** A capital `M` is refused as ambiguous, unless hours or seconds stand beside it, as in `1H30M`. A model testing
+that fix found that `6M12h` still passed, so `M` is also refused before hours, days or weeks.
 
 **Test.** `test_value_syntax` in `tests/integration/test_clustermapctl_table.py`.
 

@@ -150,6 +150,7 @@ def test_completion_scripts(shell, script, tmp_path):
         (values.parse_size, {"0": 0, "1.5K": 1536, "2 MB": 2_000_000, str(2**63 - 1): 2**63 - 1}, ["1.5", "1x"]),
         (values.parse_duration, {"90": 90, "1h30m": 5400, "500ms": 0.5}, ["0", "1h30", "-1", "inf"]),
         (values.parse_ttl, {"6m": 360, "1H30M": 5400, "2M 30S": 150, "7D": 604800}, ["6M", "6 M", "1M2d", "1.5"]),
+        (values.parse_ttl, {"1d 2H 3M": 93780}, ["6M12h", "1M 2d 30s", "1h1M2d"]),
         (values.parse_ids, {"0": [0], "3-5,9": [3, 4, 5, 9]}, ["5-3", "0-99999999999", ","]),
         (values.parse_integer, {"007": 7, "12.0": 12}, ["1.000", "1.5", "-1"]),
     ],

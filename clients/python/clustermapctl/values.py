@@ -41,7 +41,8 @@ def parse_ids(text: str) -> list[int]:
 def parse_duration(text: str) -> float:
     """Parses "90", "500ms" or "1h30m" into seconds."""
     normalized = text.strip().lower()
-    if re.search(r"\d *M(?![A-Za-z])", text) and not re.search("[hs]", normalized):
+    capital_m = re.search(r"[\d.] *M(?![A-Za-z])(.*)", text)
+    if capital_m and (not re.search("[hs]", normalized) or re.search("[hdw]", capital_m[1].lower())):
         raise ValueError(f"M in {text!r} could mean minutes or months; use m for minutes, or d for days")
     if re.fullmatch(_NUMBER, normalized):
         normalized += "s"
