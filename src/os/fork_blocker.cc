@@ -3,10 +3,19 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <chrono>
 #include <mutex>
+#include <thread>
 
 namespace clustermap::os {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A pthread_atfork() handler of the application may run after prepare_fork(), and wait for a thread that is creating a
+// ForkBlocker. A fork() therefore loses the lock after this time.
+constexpr auto kForkTimeout = std::chrono::seconds(1);
+constexpr auto kPollInterval = std::chrono::microseconds(100);
 
 // A reader-writer lock that a child can reset. Waiters pass in ticket order, so neither side starves the other.
 std::atomic<int> blocking_thread_count = 0;
@@ -14,17 +23,27 @@ std::atomic<int> pending_fork_count = 0;
 std::atomic<int> next_ticket = 0;
 std::atomic<int> current_ticket = 0;
 std::atomic<bool> has_inherited_handlers = false;
+std::atomic<Clock::time_point> fork_deadline = Clock::time_point::max();  // Of the fork() that holds the lock.
+thread_local Clock::time_point own_fork_deadline;
 thread_local int nesting_depth = 0;
 
 void wait_for_value(const std::atomic<int>& variable, int expected) {
   for (int value = variable; value != expected; value = variable) variable.wait(value);
 }
 
-void acquire_ticket_lock() { wait_for_value(current_ticket, next_ticket++); }
+void release_ticket_lock() { ++current_ticket; }
 
-void release_ticket_lock() {
-  ++current_ticket;
-  current_ticket.notify_all();
+// Does nothing unless the fork() with `deadline` still holds the lock.
+void release_fork_lock(Clock::time_point deadline) {
+  if (!fork_deadline.compare_exchange_strong(deadline, Clock::time_point::max())) return;
+  --pending_fork_count;
+  release_ticket_lock();
+}
+
+void acquire_ticket_lock() {
+  for (const int ticket = next_ticket++; current_ticket != ticket; std::this_thread::sleep_for(kPollInterval)) {
+    if (const Clock::time_point deadline = fork_deadline; Clock::now() >= deadline) release_fork_lock(deadline);
+  }
 }
 
 void unblock_forks() {
@@ -38,17 +57,18 @@ void prepare_fork() {
   ++pending_fork_count;
   acquire_ticket_lock();
   wait_for_value(blocking_thread_count, 0);
+  fork_deadline = own_fork_deadline = Clock::now() + kForkTimeout;
 }
 
 void resume_parent() {
-  if (--nesting_depth > 0) return;
-  --pending_fork_count;
-  release_ticket_lock();
+  if (nesting_depth == 1) release_fork_lock(own_fork_deadline);
+  --nesting_depth;
 }
 
 void reset_child() {
   blocking_thread_count = --nesting_depth > 0 ? 1 : 0;
   pending_fork_count = next_ticket = current_ticket = 0;
+  fork_deadline = Clock::time_point::max();
   has_inherited_handlers = true;
 }
 

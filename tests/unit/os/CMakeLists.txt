@@ -1,0 +1,1 @@
+add_clustermap_test(os clustermap_os)
