@@ -19,3 +19,8 @@ set_target_properties(exit-handler-client PROPERTIES LINKER_LANGUAGE CXX)
 add_executable(forking-client forking_client.cc)
 target_link_libraries(forking-client PRIVATE clustermap::client ${CMAKE_DL_LIBS})
 set_target_properties(forking-client PROPERTIES ENABLE_EXPORTS ON)
+
+add_executable(fork-handler-client fork_handler_client.c)
+target_compile_definitions(fork-handler-client PRIVATE _GNU_SOURCE)
+target_link_libraries(fork-handler-client PRIVATE clustermap::client)
+set_target_properties(fork-handler-client PROPERTIES LINKER_LANGUAGE CXX)

@@ -14,7 +14,9 @@ namespace {
 [[noreturn]] void fork_with_waiting_handler() {
   alarm(30);
   pthread_atfork([] { std::thread([] { const ForkBlocker fork_blocker; }).join(); }, nullptr, nullptr);
-  { const ForkBlocker fork_blocker; }  // Registers the handler that runs first.
+  {
+    const ForkBlocker fork_blocker;  // Registers the handler that runs first.
+  }
   for (int index = 0; index < 2; ++index) {
     const pid_t process_id = fork();
     if (process_id == 0) _exit(0);
