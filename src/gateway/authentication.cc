@@ -8,6 +8,12 @@
 #include "records/sha256.h"
 
 namespace clustermap::gateway {
+namespace {
+
+// With correct clocks, ReplicaStatus::expiry_time_ms is less than this behind the cluster time.
+constexpr int64_t kMaxExpiryLagMs = 2000;
+
+}  // namespace
 
 std::string_view get_bearer_token(std::string_view authorization) {
   constexpr std::string_view kScheme = "Bearer ";
@@ -24,8 +30,17 @@ std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view
   const auto* record = map::find_decoded<fb::Token>(replica.get_state().records, map::make_token_key(credential));
   if (record == nullptr || map::has_expired(record->expires_at_ms(), replica.get_cluster_time_ms()))
     return std::nullopt;
+  // Only a member that marks its answers as stale may rely on its own clock.
+  if (record->expires_at_ms() != 0 && replica.get_status().expiry_time_ms() == 0 && !replica.is_stale())
+    return std::nullopt;
   return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin,
                 record->role() == fb::Role::Reader};
+}
+
+bool is_expiry_uncertain(const ReplicaClient& replica, std::string_view authorization) {
+  const std::string key = map::make_token_key(to_view(compute_sha256({get_bearer_token(authorization)})));
+  const auto* record = map::find_decoded<fb::Token>(replica.get_state().records, key);
+  return record != nullptr && record->expires_at_ms() > replica.get_status().expiry_time_ms() + kMaxExpiryLagMs;
 }
 
 }  // namespace clustermap::gateway

@@ -9,5 +9,7 @@ namespace clustermap::gateway {
 std::string_view get_bearer_token(std::string_view authorization);
 // Returns nullopt unless `authorization` has an unexpired token with a well-formed record in the map of `replica`.
 std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view authorization);
+// Whether the members' clocks are unknown, or disagree on the expiry of the token. A retry may then be accepted.
+bool is_expiry_uncertain(const ReplicaClient& replica, std::string_view authorization);
 
 }  // namespace clustermap::gateway

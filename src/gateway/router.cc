@@ -94,6 +94,12 @@ void count_open_request(Services& services, Exchange& exchange, const Route& rou
   };
 }
 
+Error make_uncertain_expiry_error() {
+  return {ErrorCode::kUnavailable,
+          "the members' clocks are unknown or disagree on whether the bearer token has expired; retry, and correct any "
+          "clock that health reports as clock_skew"};
+}
+
 // A request may wait for a minute, and then read what was committed after the withdrawal of its token. The outcome of a
 // command is always sent: its token was checked at apply, and it may have withdrawn that token itself.
 void authenticate_again_on_response(const Services& services, Exchange& exchange) {
@@ -102,9 +108,9 @@ void authenticate_again_on_response(const Services& services, Exchange& exchange
                             send_response = std::move(exchange.send_response)](Response response) {
     const bool has_data = response.status == 200 || response.status == 409 || response.status == 504;
     if (has_data && !response.is_outcome && find_caller(services.replica, exchange.authorization) != exchange.caller) {
-      response = make_error_response(
-          exchange,
-          {ErrorCode::kUnauthorized, "the bearer token was revoked or rotated, or expired, during the request"});
+      Error error{ErrorCode::kUnauthorized, "the bearer token was revoked or rotated, or expired, during the request"};
+      if (is_expiry_uncertain(services.replica, exchange.authorization)) error = make_uncertain_expiry_error();
+      response = make_error_response(exchange, error);
     }
     send_response(std::move(response));
   };
@@ -145,6 +151,7 @@ std::optional<Error> check_caller(Services& services, Exchange& exchange) {
   }
   if (authenticate_caller(services, exchange)) return std::nullopt;
   if (!exchange.is_stale) {
+    if (is_expiry_uncertain(services.replica, exchange.authorization)) return make_uncertain_expiry_error();
     return record_failed_authentication(services, exchange, "the bearer token is unknown, revoked or expired");
   }
   // A later epoch may have the token, so the client must try another member.

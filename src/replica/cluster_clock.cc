@@ -22,6 +22,15 @@ int64_t select_bound(auto intervals, const pb::PaxosConfiguration& configuration
 
 }  // namespace
 
+void ClusterClock::advance_time(Duration elapsed_time) {
+  now_ += elapsed_time;
+  advance_time_ms_ = host_.get_unix_time_ms();
+}
+
+bool ClusterClock::is_outdated() const {
+  return advance_time_ms_ && host_.get_unix_time_ms() - *advance_time_ms_ > kToleranceMs;
+}
+
 pb::ClockReading ClusterClock::make_reading() const {
   pb::ClockReading reading;
   reading.set_unix_time_ms(host_.get_unix_time_ms());
@@ -36,6 +45,8 @@ pb::ClockReading ClusterClock::make_reading() const {
 }
 
 void ClusterClock::record_status(MemberId sender_id, const pb::MemberStatus& status) {
+  // The pause would be added to a reading that was taken after it, so the lower bound would exceed the true time.
+  if (is_outdated()) return;
   samples_[sender_id] = {now_, status.clock()};
 }
 

@@ -23,7 +23,9 @@ class ClusterClock {
   ClusterClock(MemberId member_id, Host& host) : member_id_(member_id), host_(host) {}
 
   // `elapsed_time` includes the pauses of this process.
-  void advance_time(Duration elapsed_time) { now_ += elapsed_time; }
+  void advance_time(Duration elapsed_time);
+  // True from a pause of this process, or a step of its clock, until advance_time(). The bounds then omit the pause.
+  bool is_outdated() const;
   pb::ClockReading make_reading() const;
   void record_status(MemberId sender_id, const pb::MemberStatus& status);
 
@@ -54,6 +56,7 @@ class ClusterClock {
   MemberId member_id_;
   Host& host_;
   Duration now_{};
+  std::optional<int64_t> advance_time_ms_;  // The own Unix time of the last advance_time().
   std::map<MemberId, Sample> samples_;
 };
 

@@ -107,12 +107,26 @@ bool Forwarder::has_open_attempt(const Submission& submission) const {
                              [this](uint64_t attempt) { return open_attempts_.contains(attempt); });
 }
 
+bool Forwarder::has_open_attempt(const Submission& submission, size_t index) const {
+  return std::ranges::any_of(submission.superseded_attempts, [&](uint64_t attempt) {
+    const auto open = open_attempts_.find(attempt);
+    return open != open_attempts_.end() && (index >= open->second.size() || !open->second[index]);
+  });
+}
+
+void Forwarder::record_refusals(const pb::ForwardReply& reply) {
+  if (is_refusal(reply)) open_attempts_.erase(reply.attempt());
+  const auto open = open_attempts_.find(reply.attempt());
+  if (open == open_attempts_.end()) return;
+  for (const pb::SubmitAnswer& answer : reply.reply().answers()) open->second.push_back(answer.has_refused());
+}
+
 void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id) {
   auto map_node = submissions_.extract(position);
   map_node.key() = ++last_attempt_;
   Submission& submission = submissions_.insert(submissions_.end(), std::move(map_node))->second;
   if (std::exchange(submission.is_in_flight, true)) {
-    open_attempts_.insert(submission.superseded_attempts.emplace_back(submission.message.forward().attempt()));
+    open_attempts_.try_emplace(submission.superseded_attempts.emplace_back(submission.message.forward().attempt()));
   }
   submission.next_attempt_time =
       context_.now + std::max(kUnansweredRetryInterval, context_.now - submission.start_time);
@@ -127,7 +141,7 @@ void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id)
 void Forwarder::deliver_replies() {
   for (pb::ForwardReply& reply : std::exchange(replies_, {})) {
     if (reply.session() != session_) continue;
-    if (is_refusal(reply)) open_attempts_.erase(reply.attempt());
+    record_refusals(reply);
     const auto position = submissions_.find(reply.attempt());
     if (position == submissions_.end()) continue;
     Submission& submission = position->second;
@@ -153,7 +167,9 @@ void Forwarder::finish_submission(Submissions::iterator position, pb::ReplicaEve
   const Submission& submission = map_node.mapped();
   submission_bytes_ -= submission.size_bytes;
   if (submission.is_in_flight || has_open_attempt(submission)) {
-    for (pb::SubmitAnswer& answer : *reply.mutable_answers()) {
+    for (int index = 0; index < reply.answers_size(); ++index) {
+      if (!submission.is_in_flight && !has_open_attempt(submission, index)) continue;
+      pb::SubmitAnswer& answer = *reply.mutable_answers(index);
       if (!answer.has_refused() || answer.refused().code() == ErrorCode::kRequestIdReused) continue;
       pb::CommandError error = std::move(*answer.mutable_refused());
       error.set_retryable(true);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "replica/context.h"
 
@@ -48,6 +48,9 @@ class Forwarder {
                                                       Duration last_leader_time) const;
   // Whether an attempt before the latest may have entered the log.
   bool has_open_attempt(const Submission& submission) const;
+  // The same for the command at `index` of the submission.
+  bool has_open_attempt(const Submission& submission, size_t index) const;
+  void record_refusals(const pb::ForwardReply& reply);
   void send_attempt(Submissions::iterator position, MemberId leader_id);
   void fail_submission(Submissions::iterator position, const pb::CommandError& error);
   void finish_submission(Submissions::iterator position, pb::ReplicaEvent::SubmitReply reply);
@@ -56,7 +59,8 @@ class Forwarder {
   uint64_t session_;
   Sender sender_;
   Submissions submissions_;
-  std::set<uint64_t> open_attempts_;  // The superseded attempts that no leader has refused.
+  // The superseded attempts that no leader has refused entirely. After a reply, each has whether a command was refused.
+  std::map<uint64_t, std::vector<bool>> open_attempts_;
   size_t submission_bytes_ = 0;
   uint64_t last_attempt_ = 0;
   uint64_t last_visited_attempt_ = 0;

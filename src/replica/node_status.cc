@@ -65,8 +65,9 @@ pb::ReplicaStatus Node::get_status() const {
   status.set_quorum(has_quorum());
   status.set_suspect(is_suspect());
   status.set_ballot(core_->get_elected_ballot());
-  status.set_expiry_time_ms(clock_.get_expiry_time_ms(core_->get_configuration()).value_or(0));
-  if (const auto timestamp_ms = clock_.get_timestamp_ms(core_->get_configuration())) {
+  const auto timestamp_ms = clock_.get_timestamp_ms(core_->get_configuration());
+  if (timestamp_ms && !clock_.is_outdated()) {
+    status.set_expiry_time_ms(clock_.get_expiry_time_ms(core_->get_configuration()).value_or(0));
     status.set_clock_offset_ms(*timestamp_ms - host_.get_unix_time_ms());
   }
   if (!is_suspect()) {

@@ -56,3 +56,19 @@ def test_wrong_clock_neither_shortens_nor_keeps_a_token(create_cluster, shift_se
     wait_until(lambda: skewed.get("/v1/pools", token="short-lived").status == 401, "the short expiry", 20)
     fence = {"type": "blocklist.add", "address": "192.0.2.1"}
     wait_until(lambda: skewed.send_command(fence, token="long-lived").status == 200, "the applied fence", 20)
+
+
+def test_fast_clock_in_bare_majority_causes_no_final_refusal(create_cluster):
+    cluster = create_cluster(member_count=3)
+    fields = {"name": "valid", "role": "reader", "token_sha256": hashlib.sha256(b"valid").hexdigest()}
+    cluster.apply_command({"type": "token.create", "ttl_seconds": 3600} | fields)
+    correct, skewed, stopped = cluster.members
+    stopped.terminate()
+    shift_clock(correct, 0)
+    shift_clock(skewed, 7200)
+    wait_for_warning(correct, "clock_skew")
+    wait_until(lambda: correct.get("/readyz").status == 200, "quorum")
+
+    assert correct.get("/v1/pools", token="valid").status == 503
+    stopped.start()
+    wait_until(lambda: correct.get("/v1/pools", token="valid").status == 200, "the accepted token")

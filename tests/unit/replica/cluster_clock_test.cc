@@ -43,6 +43,16 @@ class Clocks {
     advance_time(70ms);
   }
 
+  // Member 1 receives a reading of each peer before it has noticed its pause.
+  void pause_first_member(std::chrono::milliseconds duration) {
+    true_time_ms += duration.count();
+    for (ClockHost& host : hosts_) host.time_ms += duration.count();
+    for (MemberId id = 2; id <= clocks.size(); ++id) {
+      clocks[id - 1].advance_time(duration);
+      clocks[0].record_status(id, make_status(id));
+    }
+  }
+
   int64_t true_time_ms = 1'800'000'000'000;
   pb::PaxosConfiguration configuration;
   std::deque<ClusterClock> clocks;
@@ -83,6 +93,15 @@ TEST(ClusterClock, NoTwoWrongClocksShortenATimeToLive) {
       }
     }
   }
+}
+
+TEST(ClusterClock, PauseIsNotAddedToLaterReadings) {
+  Clocks cluster({}, 5, 1ms);
+  cluster.pause_first_member(60s);
+  EXPECT_TRUE(cluster.clocks[0].is_outdated());
+  cluster.clocks[0].advance_time(60s);
+  EXPECT_FALSE(cluster.clocks[0].is_outdated());
+  EXPECT_LT(cluster.clocks[0].get_expiry_time_ms(cluster.configuration).value(), cluster.true_time_ms);
 }
 
 TEST(ClusterClock, KnowsNoTimeWithoutAMajority) {
