@@ -11,7 +11,8 @@ the lower bound by the pause, which could expire a fence early.
 
 **Fix.** The gateway answers 503 `unavailable` while the bounds are unknown or disagree on a token's expiry. After a pause,
 `ClusterClock::is_outdated` keeps readings out, and the status has no time. The median is no fix: two of three running clocks
-may be wrong.
+may be wrong. The fast clock also turned an overlap of 3 s into 2 h, so the leader refuses a token's TTL or overlap while
+the clocks of no majority agree.
 
 **Cost.** Tokens with an expiry get 503 for about 200 ms after a member's start or pause.
 

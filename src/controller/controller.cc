@@ -87,6 +87,8 @@ class Controller {
   void handle_update(const pb::StateUpdate& update) {
     std::vector<std::string_view> keys;
     for (const pb::Write& write : update.delta().writes()) keys.push_back(write.key());
+    const auto arrival_time = net::Clock::now();
+    for (const std::string_view key : keys) blocklist_expiry_.record_write(records_, key, arrival_time);
     if (!is_leading() && tracker_.detect_reported_failure(keys, get_service_time())) {
       failures_.schedule.record_reported_batch(get_service_time());
     }
@@ -153,7 +155,8 @@ class Controller {
     submit_peering_batch(now);
     if (!is_scan_due) return;
     submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
-    submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, replica_.get_status().expiry_time_ms()));
+    const int64_t expiry_time_ms = replica_.get_status().expiry_time_ms();
+    submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, expiry_time_ms, tick_time));
     status_.scan_reports(now);
     submit_due_commands(fullness_changes_, status_.list_fullness_changes());
     const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);

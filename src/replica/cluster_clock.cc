@@ -102,4 +102,9 @@ std::vector<ClusterClock::Skew> ClusterClock::list_skews(const pb::PaxosConfigur
   return skews;
 }
 
+bool ClusterClock::is_disputed(const pb::PaxosConfiguration& configuration) const {
+  return !list_skews(configuration).empty() &&
+         get_timestamp_ms(configuration).value_or(0) - get_expiry_time_ms(configuration).value_or(0) > kSkewWarningMs;
+}
+
 }  // namespace clustermap::replica

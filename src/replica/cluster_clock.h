@@ -37,6 +37,8 @@ class ClusterClock {
   std::optional<int64_t> get_expiry_time_ms(const pb::PaxosConfiguration& configuration) const;
   // The voters whose clocks certainly differ from the median by several seconds.
   std::vector<Skew> list_skews(const pb::PaxosConfiguration& configuration) const;
+  // Whether a skew separates the two bounds, because no majority of the known clocks agrees.
+  bool is_disputed(const pb::PaxosConfiguration& configuration) const;
 
  private:
   struct Sample {

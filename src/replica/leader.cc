@@ -73,6 +73,19 @@ Status check_remaining_quorum(const Context& context, const pb::Command& command
                            command.member_id())};
 }
 
+// A timestamp is an upper bound, so a fast clock in a bare majority would extend the lifetime of a secret.
+std::optional<pb::CommandError> check_token_lifetime(const Context& context, const pb::Command& command) {
+  const auto has_field = [&](std::string_view name) { return command.body().find(name) != std::string::npos; };
+  if (command.kind() != pb::Command::MAP || !has_field(R"("token_sha256")") ||
+      (!has_field(R"("ttl_seconds")") && !has_field(R"("overlap_seconds")")) ||
+      !context.clock.is_disputed(context.core.get_configuration())) {
+    return std::nullopt;
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "no majority of the members' clocks agrees, so ttl_seconds and overlap_seconds cannot be applied "
+                    "to a token; correct the clocks, start the other members, or omit those fields");
+}
+
 // The description of a finalization names the module of the member that got the request, which a retry need not share.
 Digest compute_activation_hash(bool is_rollback) {
   return compute_sha256({is_rollback ? kRollbackDescription : R"({"type":"upgrade.finalize"})"});
@@ -418,6 +431,7 @@ std::optional<pb::CommandError> Leader::check_credential(const pb::Command& comm
 
 std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command& command) const {
   if (auto error = check_credential(command)) return error;
+  if (auto error = check_token_lifetime(context_, command)) return error;
   if (!pb::Command::Kind_IsValid(command.kind()) || command.kind() == pb::Command::BOOTSTRAP ||
       command.kind() == pb::Command::CONTINUE_MIGRATION) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -443,6 +443,7 @@ void Node::send_member_status() {
 
 void Node::start_trimming() {
   store::Retention retention = options_.settings.retention;
+  retention.expiry_time_ms = clock_.get_expiry_time_ms(core_->get_configuration()).value_or(0);
   if (context_.now < needed_epoch_time_ + kNeededEpochLifetime) retention.oldest_needed_epoch = oldest_needed_epoch_;
   next_trim_time_ = Duration::max();
   const auto plan = std::make_shared<store::TrimPlan>();

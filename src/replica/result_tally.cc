@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "module/evidence.h"
+
 namespace clustermap::replica {
 namespace {
 
@@ -23,6 +25,15 @@ bool needs_majority(const pb::Execution& execution) {
   pb::Outcome outcome;
   decode_outcome(execution, outcome);
   return outcome.error().fault().kind() == kSandboxFailure || outcome.error().code() == ErrorCode::kUnsupportedModule;
+}
+
+// True also while the time is unknown.
+bool may_have_expired_evidence(const Context& context, CommandIndex index) {
+  const abi::Claims evidence(context.sequencer.get_command(index).command->evidence());
+  const std::vector<uint64_t> deadlines = evidence.list_numbers(abi::ClaimKind::kDeadline);
+  if (deadlines.empty()) return false;
+  const auto time_ms = context.clock.get_timestamp_ms(context.core.get_configuration());
+  return !time_ms || *time_ms > static_cast<int64_t>(deadlines[0]);
 }
 
 }  // namespace
@@ -109,6 +120,11 @@ bool ResultTally::is_divergent() const {
 
 std::optional<pb::Execution> ResultTally::decide_next_result() {
   if (decided_index_ == context_.sequencer.get_accepted_index()) return std::nullopt;
+  // The module compares the deadline with the time of the proposal, which an outage may have followed.
+  if (decided_index_ < inherited_index_ && may_have_expired_evidence(context_, decided_index_ + 1)) {
+    return impose_rejection(
+        make_error(ErrorCode::kStaleEvidence, "the deadline of the command's check passed during a change of leader"));
+  }
   if (!votes_.empty()) {
     if (auto execution = take_matching_execution()) return execution;
     if (is_divergent()) {

@@ -232,7 +232,8 @@ uint64_t History::find_first_retained_block(const Retention& retention) const {
   const auto get_time_ms = [this](uint64_t block_number) {
     return read_message<pb::ResultBlock>(Series::kResults, block_number).results(0).timestamp_ms();
   };
-  const int64_t oldest_protected_ms = get_time_ms(range.end() - 1) - kResultProtectionMs;
+  const int64_t oldest_protected_ms =
+      std::min(get_time_ms(range.end() - 1), retention.expiry_time_ms) - kResultProtectionMs;
   if (get_time_ms(window_start) < oldest_protected_ms) return window_start;
 
   const std::set<std::string> dominant_principals = find_dominant_principals(retention.result_count);
@@ -285,7 +286,9 @@ TrimPlan History::plan_trimming(const Retention& retention) const {
   uint64_t first_batch = find_first_retained_row(Series::kCommands, retention.command_bytes);
   if (first_block > range.first()) {
     first_batch = std::max(first_batch, read_message<pb::ResultBlock>(Series::kResults, first_block).batch_numbers(0));
-    plan.latest_result_ms = read_message<pb::ResultBlock>(Series::kResults, range.end() - 1).results(0).timestamp_ms();
+    plan.expiry_time_ms =
+        std::min(read_message<pb::ResultBlock>(Series::kResults, range.end() - 1).results(0).timestamp_ms(),
+                 retention.expiry_time_ms);
   }
   plan.first_rows = {std::min(first_batch, state_.first_unresolved_batch()), first_block,
                      find_first_retained_epoch_row(retention),
@@ -298,7 +301,7 @@ void History::apply_trim_plan(const TrimPlan& plan) {
   // A snapshot may have been installed since the plan was made.
   if (has_gaps() || get_range(Series::kResults).first() + plan.archived_blocks.size() != first_block) return;
   trim_end_block_ = plan.end_block;
-  if (!plan.archived_blocks.empty()) archive_.expire_results(plan.latest_result_ms, plan.archive_days);
+  if (!plan.archived_blocks.empty()) archive_.expire_results(plan.expiry_time_ms, plan.archive_days);
   for (const pb::ResultBlock& block : plan.archived_blocks) {
     for (const pb::CommandResult& result : block.results()) {
       if (result.request_id().empty() || is_built_in(result.principal())) continue;

@@ -29,13 +29,15 @@ struct Retention {
   uint64_t protected_result_count = 20'000'000;
   // This epoch and the later ones are kept up to twice `epoch_count` and `epoch_bytes`.
   EpochNumber oldest_needed_epoch = UINT64_MAX;
+  // A Unix time that has certainly passed. It limits the age of results, whose timestamps are only upper bounds.
+  int64_t expiry_time_ms = INT64_MAX;
 };
 
 struct TrimPlan {
   std::array<uint64_t, kAllSeries.size()> first_rows{};  // To retain.
   std::vector<pb::ResultBlock> archived_blocks;          // Those right before the first retained one.
   uint64_t end_block = 0;                                // Further plans archive the blocks up to here.
-  int64_t latest_result_ms = 0;
+  int64_t expiry_time_ms = 0;
   uint64_t archive_days = 0;
 };
 

@@ -70,5 +70,7 @@ def test_fast_clock_in_bare_majority_causes_no_final_refusal(create_cluster):
     wait_until(lambda: correct.get("/readyz").status == 200, "quorum")
 
     assert correct.get("/v1/pools", token="valid").status == 503
+    rotation = {"type": "token.rotate", "name": "valid", "token_sha256": "0" * 64, "overlap_seconds": 3}
+    assert correct.send_command(rotation).json["error"]["code"] == "unavailable"
     stopped.start()
     wait_until(lambda: correct.get("/v1/pools", token="valid").status == 200, "the accepted token")

@@ -73,10 +73,12 @@ Status add_entry(Transaction& transaction, const Command& command) {
   entry.instance_id = command.fields.get_text("instance_id");
   if (const auto ttl_seconds = static_cast<int64_t>(command.fields.get_number("ttl_seconds")); ttl_seconds > 0) {
     entry.expires_at_ms = transaction.get_header().timestamp_ms + ttl_seconds * 1000;
+    entry.ttl_seconds = static_cast<uint32_t>(ttl_seconds);
   }
   if (const auto* previous = map::find_decoded<fb::BlocklistEntry>(transaction, key); previous != nullptr) {
     const int64_t later_expiry_ms = select_later_expiry(entry.expires_at_ms, previous->expires_at_ms());
     if (!command.is_forced) entry.expires_at_ms = later_expiry_ms;
+    if (entry.expires_at_ms == previous->expires_at_ms()) entry.ttl_seconds = previous->ttl_seconds();
     if (entry.expires_at_ms != later_expiry_ms) {
       RETURN_IF_ERROR(check_token_scope(transaction, command.caller, "blocklist.remove", command.fields));
       RETURN_IF_ERROR(check_fence_pools(transaction, command.caller, entry.client));

@@ -123,6 +123,16 @@ TEST(HistoryTest, FloodDisplacesTheResultsOfOthersOnlyAfterAnHourOrAtTheLimit) {
   EXPECT_EQ(append_flood({.result_count = 20, .protected_result_count = 100}), 293);
 }
 
+TEST(HistoryTest, TimestampOfAFastClockAgesNoResult) {
+  TestStore store;
+  store.append_block("ann", 1);
+  const Retention retention{.result_count = 20, .expiry_time_ms = store.timestamp_ms};
+  store.timestamp_ms += 7'200'000;
+  for (int block = 0; block < 10; ++block) store.append_block("flood", 10);
+  store->get_history().trim_rows(retention);
+  EXPECT_EQ(store->get_history().list_results({}).results(0).principal(), "ann");
+}
+
 TEST(HistoryTest, TrimsEpochsByCountAndBySize) {
   TestStore store;
   for (char value = 'a'; value < 'k'; ++value) {
