@@ -20,6 +20,7 @@ cause the warning. The stop at a damaged last command stays, because nothing sho
 
 One wrong byte no longer stops it: a record's CRC-32C locates that byte, so the restore corrects its copy and reads the
 whole log. Above 4 KiB it corrects only one bit, so that other damage passes for correctable in at most 1 of 4,000 cases.
+A hash must [confirm the correction](restore-miscorrected-a-log-entry.md).
 A store whose creation was interrupted ("Column family not found") counts as empty if it has no rows.
 
 **Cost.** The operator must move an unreadable store away, or pass `--accept-damaged-store` for a salvaged one.

@@ -388,10 +388,22 @@ class RestrictionFinder {
     return read_credential(subject, state.records, state.tokens);
   }
 
-  static bool had_version(const State& state, const Subject& subject, uint64_t version) {
-    return (subject.is_published ? state.had_published_version(version)
+  bool had_version(const State& state, const Subject& subject, uint64_t version) const {
+    return (subject.is_published ? state.had_published_version(version) || had_cached_copy(state, subject, version)
                                  : contains_index(state.lineage.ranges, version)) ||
            read_origin(state.records, subject.origin_key).version >= version;
+  }
+
+  // A cache has the copies that an earlier restore made from a survivor, but not their origins.
+  bool had_cached_copy(const State& state, const Subject& subject, uint64_t version) const {
+    if (state.lineage.inputs.cached.empty() || contains_index(state.lineage.inputs.replaced, version)) return false;
+    const auto has_origin = [&](const State& other) {
+      const Origin origin = read_origin(other.records, subject.origin_key);
+      return origin.version == version && contains_index(state.lineage.inputs.cached, origin.copy_version);
+    };
+    return has_origin(source_) || std::ranges::any_of(survivors_, has_origin) ||
+           std::ranges::any_of(read_start_states(state.records, subject.start_key),
+                               [&](const StartState& start) { return start.version == version; });
   }
 
   // A deletion and a repair leave no version, so they count as the last command of `state`.
@@ -400,7 +412,10 @@ class RestrictionFinder {
   }
 
   bool had_source_credential(const State& survivor, const Subject& subject, const Credential& credential) const {
-    return !credential.records.empty() && had_source_version(survivor, subject, get_version(credential, source_));
+    if (credential.records.empty()) return false;
+    return had_source_version(survivor, subject, get_version(credential, source_)) ||
+           (find_divergence_index(source_.records, survivor.records) == UINT64_MAX &&
+            survivor.chosen_index >= source_.command_index);
   }
 
   bool had_source_version(const State& survivor, const Subject& subject, uint64_t version) const {
@@ -431,6 +446,24 @@ class RestrictionFinder {
            });
   }
 
+  // Returns the first index of the last history that started without `subject`, if a command of the source's lineage
+  // has created it since, or else 0. Every lower version is that of an earlier credential with the same name.
+  uint64_t find_recreation_index(const Subject& subject) const {
+    const std::vector<StartState> states = read_start_states(source_.records, subject.start_key);
+    uint64_t recreation_index = 0;
+    uint64_t source_index = 0;
+    for (const IndexRange& range : source_.lineage.ranges) {
+      const auto is_inherited = [&](const StartState& state) {
+        return !state.is_deleted && state.source_index >= source_index &&
+               (state.version < range.first || !contains_index(source_.lineage.ranges, state.version));
+      };
+      if (range.first > source_.lineage.unrecorded_input_end && std::ranges::none_of(states, is_inherited))
+        recreation_index = range.first;
+      source_index = range.second;
+    }
+    return recreation_index;
+  }
+
   // Returns the newest known state of `subject` that both the source and `survivor` had.
   std::optional<StartState> find_shared_state(const State& survivor, const Subject& subject,
                                               const Credential& in_source) const {
@@ -448,7 +481,10 @@ class RestrictionFinder {
       if (state.is_deleted && !in_source.records.empty()) deleted_versions.insert(state.version);
       if (!state.is_deleted && had_source_version(survivor, subject, state.version)) add_state(state);
     }
+    const uint64_t recreation_index = in_source.records.empty() || cache_range_ ? 0 : find_recreation_index(subject);
     for (const StartState& state : read_start_states(survivor.records, subject.start_key)) {
+      // The survivor's withdrawal still applies to a recreation with the same access.
+      if (state.version < recreation_index && state.access_digest != compute_access_digest(in_source.access)) continue;
       const bool is_replaced = subject.is_published && contains_index(survivor.lineage.inputs.replaced, state.version);
       if (state.is_deleted && deleted_versions.contains(state.version) && !cache_range_) continue;
       if (!is_replaced && had_version(source_, subject, state.version)) add_state(state);
@@ -474,12 +510,30 @@ class RestrictionFinder {
     if (names.empty() || names.back() != subject.name) names.push_back(subject.name);
   }
 
+  // Whether `survivor` lacks `subject` because it left a history before that created the source's copy of it.
+  bool has_branched_before_creation(const State& survivor, const Subject& subject, const Credential& in_source) const {
+    const uint64_t origin_version = read_origin(source_.records, subject.origin_key).version;
+    if (in_source.version < origin_version || survivor.lineage.unrecorded_input_end != 0) return false;
+    const std::vector<StartState> states = read_start_states(survivor.records, subject.start_key);
+    return std::ranges::any_of(survivor.lineage.ranges, [&](const IndexRange& range) {
+      const auto has_both_indexes = [&](const IndexRange& input) {
+        return input.first <= range.second && range.second < origin_version && origin_version <= input.second;
+      };
+      return std::ranges::any_of(source_.lineage.inputs.surviving, has_both_indexes) &&
+             std::ranges::all_of(states, [&](const StartState& state) { return state.source_index < range.second; });
+    });
+  }
+
   // `survivor` never had `restored`. Returns its change of access since the last state that they shared, if any.
   std::optional<Change> find_branch_change(const State& survivor, const Subject& subject, const Credential& restored,
                                            const Credential& in_source) {
     const Credential credential = read_credential(subject, survivor);
     const uint64_t version = get_version(credential, survivor);
     if (credential.access == restored.access || includes_version(subject, version)) return std::nullopt;
+    // A cache may have replaced the copy with an earlier credential.
+    const bool may_be_cached = subject.is_published && (cache_range_ || !source_.lineage.inputs.replaced.empty());
+    if (credential.records.empty() && !may_be_cached && has_branched_before_creation(survivor, subject, in_source))
+      return std::nullopt;
     const auto shared = find_shared_state(survivor, subject, in_source);
     if (!shared) report_unrecorded_start(survivor, subject);
     if (!shared || compute_access_digest(credential.access) == shared->access_digest) return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "client/cache_files.h"
@@ -438,6 +439,8 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   RestorePlan plan(config, restore, files, options);
   plan.add_caches(caches);
   replica::NewHistory history = plan.make_history();
+  // The member's files change from here on, so the operator must get the result and its warnings.
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
   restore.finish_restore(std::move(history), plan.get_members());
   fmt::print("{}\n", plan.describe_restore(Json::object()).dump(2));
   plan.print_advice();

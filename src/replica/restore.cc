@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "net/event_loop.h"
 #include "replica/backup.h"
 #include "replica/server/member_files.h"
 #include "store/backup_file.h"
@@ -85,6 +86,7 @@ MemberRestore::StagingDirectory::~StagingDirectory() {
 MemberRestore::MemberRestore(const NodeConfig& config, const fs::path& backup_file)
     : config_(config), directory_(get_data_directory(config)) {
   fs::create_directories(directory_.get_path());
+  resolve_replacement();
   fs::remove_all(staging_.path);
   pb::PaxosConfiguration configuration;
   int64_t source_time_ms = 0;
@@ -151,10 +153,9 @@ void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, 
   rewriter_.reset();
   database_.reset();
 
-  store::CountersFile(directory_.get_counters_file()).raise_counters(history.counters);
   record_members(config_, history.members);
   const fs::path store_path = directory_.get_store_path();
-  const fs::path archive_path = fs::exists(store_path) ? directory_.archive_store("before-restore") : fs::path();
+  if (fs::exists(store_path)) fs::rename(store_path, directory_.get_path() / kReplacedName);
   try {
     fs::rename(staging_.path, store_path);
     os::sync_parent_directory(store_path);
@@ -162,9 +163,21 @@ void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, 
     directory_.record_progress(first_mark);
   } catch (const std::system_error&) {
     if (fs::exists(store_path)) fs::rename(store_path, staging_.path);
-    if (!archive_path.empty()) fs::rename(archive_path, store_path);
+    resolve_replacement();
     throw;
   }
+  // Earlier, a failure would leave these ahead of the previous store, which would then count as damaged.
+  store::CountersFile(directory_.get_counters_file()).raise_counters(history.counters);
+  resolve_replacement();
+}
+
+void MemberRestore::resolve_replacement() const {
+  const fs::path replaced_path = directory_.get_path() / kReplacedName;
+  if (!fs::exists(replaced_path)) return;
+  if (!fs::exists(directory_.get_store_path())) return fs::rename(replaced_path, directory_.get_store_path());
+  std::error_code ignored_error;  // A later restore reads the archive under either name.
+  fs::rename(replaced_path, directory_.get_path() / fmt::format("before-restore-{}", net::get_unix_time_ms()),
+             ignored_error);
 }
 
 }  // namespace clustermap::replica

@@ -47,6 +47,11 @@ class MemberRestore {
  private:
   static constexpr std::string_view kStagingName = "restoring";
   static constexpr std::string_view kSalvageName = "salvaging";
+  // The previous store has this name while the new one replaces it.
+  static constexpr std::string_view kReplacedName = "before-restore-pending";
+
+  // If the previous store has kReplacedName, archives it, or moves it back if no store has replaced it.
+  void resolve_replacement() const;
 
   // Returns the backup's configuration and creation time.
   std::pair<pb::PaxosConfiguration, int64_t> import_backup(const std::filesystem::path& backup_file);

@@ -34,30 +34,72 @@ StoreSummary open_and_summarize(const fs::path& path, Mode mode) {
 }
 
 // Table files are immutable and may be on another file system, so the copy has symbolic links to them.
-StoreSummary salvage_and_summarize(const fs::path& path, const fs::path& scratch_path, std::string damage) {
+void copy_to_scratch(const fs::path& path, const fs::path& scratch_path) {
   fs::remove_all(scratch_path);
   fs::create_directory(scratch_path);
-  size_t corrected_byte_count = 0;
   for (const fs::path& file : fs::directory_iterator(fs::absolute(path))) {
-    if (file.extension() == ".log") {
-      std::string log = os::read_file(file);
-      corrected_byte_count += store::correct_byte_errors(log);
-      os::write_file(scratch_path / file.filename(), log);
-    } else {
-      fs::copy(file, scratch_path / file.filename(),
-               file.extension() == ".sst" ? fs::copy_options::create_symlinks : fs::copy_options::none);
+    fs::copy(file, scratch_path / file.filename(),
+             file.extension() == ".sst" ? fs::copy_options::create_symlinks : fs::copy_options::none);
+  }
+}
+
+// Wider damage can pass for one wrong byte, and only the sealed records have a second hash. Returns whether they
+// supersede every log entry and unsealed write in the first `prefix_sizes` bytes of the logs, which this truncates.
+bool is_prefix_sealed(const fs::path& path, const std::map<fs::path, size_t>& prefix_sizes) {
+  pb::ReplicatedState state;
+  bool has_unsealed_writes = false;
+  {
+    store::BlockingDatabase database(path, Mode::kReadOnly);
+    const store::StateStore store(database.get_buffer());
+    state = store.get_state();
+    has_unsealed_writes = store.has_unsealed_writes();
+  }
+  for (const auto& [file, size] : prefix_sizes) fs::resize_file(file, size);
+  store::BlockingDatabase database(path, Mode::kReadOnly);
+  store::StateStore prefix(database.get_buffer());
+  const paxos::StoredState log = store::LogStore(database.get_buffer()).load_state();
+  apply_log_tail(prefix, log);
+  return log.checkpoint.position().index() + log.entries.size() <= state.applied_index() &&
+         (!has_unsealed_writes || prefix.get_state().seal_count() < state.seal_count());
+}
+
+// Changes the store at `path`. Returns nullopt if it has no correctable byte, or if the corrected store is unreadable.
+std::optional<StoreSummary> correct_and_summarize(const fs::path& path, const std::string& damage) {
+  std::vector<fs::path> files(fs::directory_iterator(path), fs::directory_iterator{});
+  std::erase_if(files, [](const fs::path& file) { return file.extension() != ".log"; });
+  std::ranges::sort(files, {}, [](const fs::path& file) { return std::pair(file.native().size(), file); });
+  size_t corrected_byte_count = 0;
+  std::map<fs::path, size_t> prefix_sizes;
+  for (const fs::path& file : files) {
+    std::string log = os::read_file(file);
+    const store::LogCorrection correction = store::correct_byte_errors(log);
+    os::write_file(file, log);
+    corrected_byte_count += correction.byte_count;
+    if (correction.byte_count > 0) prefix_sizes.clear();
+    prefix_sizes[file] = correction.end_offset;
+  }
+  if (corrected_byte_count == 0) return std::nullopt;
+  std::optional<StoreSummary> summary;
+  for (const Mode mode : {Mode::kReadOnly, Mode::kSalvage}) {
+    try {
+      summary = open_and_summarize(path, mode);
+      summary->corrected_byte_count = corrected_byte_count;
+      summary->damage = damage;
+      if (mode == Mode::kReadOnly && is_prefix_sealed(path, prefix_sizes)) summary->damage.clear();
+      break;
+    } catch (const store::CorruptionError&) {
+      if (summary) break;
     }
   }
-  StoreSummary summary;
-  try {
-    summary = open_and_summarize(scratch_path, corrected_byte_count > 0 ? Mode::kReadOnly : Mode::kSalvage);
-    if (corrected_byte_count > 0) damage.clear();
-  } catch (const store::CorruptionError&) {
-    if (corrected_byte_count == 0) throw;
-    summary = open_and_summarize(scratch_path, Mode::kSalvage);
-  }
-  summary.damage = std::move(damage);
-  summary.corrected_byte_count = corrected_byte_count;
+  return summary;
+}
+
+StoreSummary salvage_and_summarize(const fs::path& path, const fs::path& scratch_path, const std::string& damage) {
+  copy_to_scratch(path, scratch_path);
+  if (auto summary = correct_and_summarize(scratch_path, damage)) return std::move(*summary);
+  copy_to_scratch(path, scratch_path);
+  StoreSummary summary = open_and_summarize(scratch_path, Mode::kSalvage);
+  summary.damage = damage;
   return summary;
 }
 

@@ -33,6 +33,8 @@ constexpr size_t kFirstFillOffset = 64 << 10;
 constexpr size_t kMinFillBytes = 256 << 10;
 
 using Checksum = boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true>;
+constexpr char kFirstFragmentType = 2;
+constexpr char kMiddleFragmentType = 3;
 constexpr uint32_t kReflectedPolynomial = 0x82f63b78;
 // In a longer record only one bit is corrected. Other damage then passes for correctable in at most 1 of 4,000 cases.
 constexpr size_t kMaxByteCorrectionBytes = 4 << 10;
@@ -195,18 +197,24 @@ size_t find_torn_record(std::string_view log) {
   });
 }
 
-size_t correct_byte_errors(std::string& log) {
-  size_t corrected_count = 0;
+LogCorrection correct_byte_errors(std::string& log) {
+  LogCorrection correction;
+  bool is_write_corrected = false;
   find_record(log, [&](size_t offset, size_t end) {
     if (end > log.size()) return true;
-    const uint32_t syndrome = compute_syndrome(std::string_view(log).substr(offset, end - offset));
-    if (syndrome == 0) return false;
-    if (has_zero_sector(log, offset, end) || !try_correct_byte(std::span(log).subspan(offset, end - offset), syndrome))
-      return true;
-    ++corrected_count;
+    if (const uint32_t syndrome = compute_syndrome(std::string_view(log).substr(offset, end - offset)); syndrome != 0) {
+      if (has_zero_sector(log, offset, end) ||
+          !try_correct_byte(std::span(log).subspan(offset, end - offset), syndrome))
+        return true;
+      ++correction.byte_count;
+      is_write_corrected = true;
+    }
+    if (is_write_corrected) correction.end_offset = end;
+    const char type = log[offset + kHeaderBytes - 1];
+    is_write_corrected &= type == kFirstFragmentType || type == kMiddleFragmentType;
     return false;
   });
-  return corrected_count;
+  return correction;
 }
 
 std::shared_ptr<rocksdb::FileSystem> create_zero_filling_file_system() {

@@ -126,14 +126,39 @@ def test_delayed_batch_of_an_import_overwrites_no_later_value(upgrading_cluster,
     check_promise(list_values(ctl, "key") == ["later"] * 2, "the batch was applied twice")
 
 
-def test_import_on_another_machine_with_another_token_repeats_no_batch(cluster, tmp_path):
+@pytest.mark.parametrize(
+    "is_finalized", [False, pytest.param(True, marks=mark_known_issue("the first run has left no checkpoint"))]
+)
+def test_import_on_another_machine_with_another_token_repeats_no_batch(cluster, tmp_path, is_finalized):
     ctl = Clustermapctl(cluster)
     path = write_commands(tmp_path, [*make_attributes("key", 2), UNSAFE_COMMAND])
     command = f"import {path} --request-id resumed"
     ctl.run_command(f"{command} --batch-size 2", 4, env={"CLUSTERMAP_TOKEN": create_token(cluster, "a", "operator")})
     overwrite_attributes(ctl, "key", 2)
-    assert ctl.get_json(f"{command} --force", env={"XDG_STATE_HOME": str(tmp_path)})["resumed_count"] == 2
-    assert list_values(ctl, "key") == ["later"] * 2
+    if is_finalized:
+        switch_module(cluster.members[0])
+    result = ctl.get_json(f"{command} --force", env={"XDG_STATE_HOME": str(tmp_path)})
+    check_promise(list_values(ctl, "key") == ["later"] * 2, "the batch was applied twice")
+    assert result["resumed_count"] == 2
+
+
+def test_unrelated_import_does_not_turn_a_new_import_into_a_resumed_one(cluster, tmp_path, monkeypatch):
+    ctl = Clustermapctl(cluster)
+    (tmp_path / "other").mkdir()
+    other_paths = [write_commands(tmp_path / "other", make_attributes("other", 1))]
+    send_write = Client.send_write
+
+    def send_after_other_import(client, method, path, body=None, request_id=None):
+        if "key/1" in str(body) and other_paths:
+            ctl.run_command(f"import {other_paths.pop()}")
+            replace_program(cluster.members[0], "clustermapd")
+        return send_write(client, method, path, body, request_id)
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    monkeypatch.setattr(Client, "send_write", send_after_other_import)
+    command = f"import {write_commands(tmp_path, make_attributes('key', 2))} --batch-size 1"
+    result = bulk_import.import_file(parse_for_first_member(cluster, monkeypatch, command))
+    assert (result["resumed_count"], other_paths) == (0, [])
 
 
 def test_retry_of_a_finalization_gets_its_result_under_a_leader_of_either_release(create_cluster):

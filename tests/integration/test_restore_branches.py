@@ -211,3 +211,83 @@ def test_revocation_that_two_restores_kept_spares_the_client_that_was_granted_ag
     restore_member(cluster, "--from-survivor", "--member-dir", first_directory)
     cluster.start()
     assert list_names(cluster, "clients") == ["vm"]
+
+
+def set_credentials(cluster, key):
+    grant_key(cluster, "vm", key)
+    cluster.apply_command({"type": "agent.add", "host": "vm", "public_key": key})
+
+
+def delete_credentials(cluster):
+    cluster.apply_command({"type": "client.revoke", "name": "vm"})
+    cluster.apply_command({"type": "agent.remove", "host": "vm"})
+
+
+def count_credentials(cluster):
+    return list_names(cluster, "clients").count("vm") + len(list_items(cluster, "agents"))
+
+
+def restore_on_new_machine(cluster, *arguments):
+    erase_machine(cluster.members[0])
+    restore_member(cluster, *arguments)
+    cluster.start()
+
+
+@pytest.mark.parametrize("has_later_restore", [False, True])
+def test_deletion_is_kept_after_a_cache_has_supplied_the_rotation_of_an_earlier_restore(
+    cluster, tmp_path, keys, has_later_restore
+):
+    set_credentials(cluster, keys[0])
+    first_backup = save_backup(cluster, tmp_path / "first")
+    set_credentials(cluster, keys[1])
+    restore_member(cluster, "--file", first_backup)
+    cluster.start()
+    write_cache(cluster, tmp_path / "cache")
+    restored_directory = copy_member(cluster.members[0], tmp_path / "restored")
+    restore_on_new_machine(cluster, "--file", first_backup, "--cache", tmp_path / "cache")
+    assert count_credentials(cluster) == 2
+    second_backup = save_backup(cluster, tmp_path / "second")
+    delete_credentials(cluster)
+    if has_later_restore:
+        restore_member(cluster, "--from-survivor")
+        shutil.rmtree(next(cluster.members[0].data_directory.glob("before-restore-*")))
+    restore_member(cluster, "--file", second_backup, "--member-dir", restored_directory)
+    cluster.start()
+    assert count_credentials(cluster) == 0
+
+
+@pytest.mark.parametrize("option", ["--member-dir", "--cache"])
+def test_missed_store_of_a_restored_history_deletes_no_recreated_credential(cluster, tmp_path, keys, option):
+    member = cluster.members[0]
+    set_credentials(cluster, keys[0])
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    restore_on_new_machine(cluster, "--file", backup_file)
+    delete_credentials(cluster)
+    if option == "--cache":
+        write_cache(cluster, tmp_path / "input")
+    else:
+        copy_member(member, tmp_path / "input")
+        cluster.start()
+    cluster.apply_command(FENCE)
+    missed_directory = copy_member(member, tmp_path / "missed")
+    restore_on_new_machine(cluster, "--file", backup_file, option, tmp_path / "input")
+    assert count_credentials(cluster) == 0
+    set_credentials(cluster, keys[1])
+    restore_member(cluster, "--from-survivor", "--member-dir", missed_directory)
+    cluster.start()
+    assert count_credentials(cluster) == 2 and len(list_items(cluster, "blocklist")) == 1
+
+
+def test_history_that_started_between_a_deletion_and_a_recreation_deletes_nothing(cluster, tmp_path, keys):
+    set_credentials(cluster, keys[0])
+    first_backup = save_backup(cluster, tmp_path / "first")
+    delete_credentials(cluster)
+    second_backup = save_backup(cluster, tmp_path / "second")
+    set_credentials(cluster, keys[1])
+    restore_member(cluster, "--file", first_backup)
+    cluster.start()
+    third_backup = save_backup(cluster, tmp_path / "third")
+    restore_on_new_machine(cluster, "--file", second_backup)
+    restore_member(cluster, "--file", third_backup)
+    cluster.start()
+    assert count_credentials(cluster) == 2

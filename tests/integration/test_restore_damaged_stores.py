@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 
 import pytest
@@ -127,3 +128,43 @@ def test_store_whose_creation_was_interrupted_does_not_stop_the_restore(cluster,
         end_offset += 7 + int.from_bytes(contents[end_offset + 4:end_offset + 6], "little")
     manifest.write_bytes(contents[:end_offset])
     assert json.loads(restore_member(cluster, *arguments).stdout)["source_epoch"] > 0
+
+
+def add_miscorrected_damage(log, offset):
+    """Changes six bytes. The last five differ by the CRC-32C polynomial, so the checksum locates only the first."""
+    error = b"\x01" + (0x105EC76F1).to_bytes(5, "little")
+    return log[:offset] + bytes(left ^ right for left, right in zip(log[offset:], error)) + log[offset + len(error):]
+
+
+def find_record_end(log, offset):
+    end_offset = offset - offset % (32 << 10)
+    while end_offset <= offset:
+        end_offset += 7 + int.from_bytes(log[end_offset + 4:end_offset + 6], "little")
+    return end_offset
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_miscorrected_store_counts_as_damaged(create_cluster, tmp_path, is_applied):
+    cluster = create_cluster(member_count=1)
+    member = cluster.members[0]
+    arguments = ["--file", save_backup(cluster, tmp_path / "backup"), "--member-dir", tmp_path / "survivor"]
+    cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": "fenced-instance"})
+    member.terminate()
+    shutil.copytree(member.data_directory, tmp_path / "survivor/data")
+    erase_machine(member)
+    log_file = max((tmp_path / "survivor/data/store").glob("*.log"))
+    log = log_file.read_bytes()
+    # The first has the command, the second the key in its result, and the later ones the applied state.
+    offsets = [match.start() for match in re.finditer(b"fenced-instance", log)]
+    entry_end = find_record_end(log, offsets[1])
+    if not is_applied:
+        log_file.write_bytes(add_miscorrected_damage(log[:entry_end], offsets[1]))
+        assert "--accept-damaged-store" in run_backup_command(member, "restore", *arguments, exit_code=1).stderr
+        return
+    warnings = []
+    for offset in (offset for offset in offsets if offset > entry_end):
+        log_file.write_bytes(add_miscorrected_damage(log, offset))
+        warnings.append(restore_member(cluster, *arguments, "--accept-damaged-store").stderr)
+        if "is damaged" in warnings[-1]:
+            break
+    assert "is damaged" in warnings[-1]

@@ -1,6 +1,7 @@
 """Restores on a full disk, and from the files of a release that did not identify its histories."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -51,6 +52,22 @@ def test_restore_that_cannot_write_the_progress_file_keeps_the_previous_store(cr
         assert "progress.bin" in run_backup_command(member, "restore", "--file", backup_file, exit_code=1).stderr
     finally:
         subprocess.run(["umount", progress_file], check=True)
+    assert list_daemon_ids(cluster.start()) == [1]
+
+
+@pytest.mark.skipif(shutil.which("strace") is None, reason="needs strace")
+@pytest.mark.parametrize("fault", ["signal=TERM", "signal=KILL", "error=ENOSPC"])
+def test_restore_with_a_fault_between_its_renames_can_be_repeated(create_cluster, fault):
+    cluster = create_cluster(member_count=1)
+    member = cluster.members[0]
+    create_daemons(cluster, [1])
+    member.terminate()
+    tracer = ["strace", "-P", member.data_directory / "restoring", "-e", f"inject=/^rename:{fault}"]
+    command = [BINARY_DIRECTORY / "clustermapd", "backup", "restore", "--config", member.config_file, "--from-survivor"]
+    environment = os.environ | {"ASAN_OPTIONS": "detect_leaks=0"}  # LeakSanitizer fails under ptrace.
+    process = subprocess.run([*tracer, *command], capture_output=True, text=True, env=environment)
+    assert (process.returncode == 0) == (fault == "signal=TERM"), process.stderr
+    assert "damaged" not in restore_member(cluster, "--from-survivor").stderr
     assert list_daemon_ids(cluster.start()) == [1]
 
 

@@ -41,11 +41,13 @@ def import_file(invocation: Invocation) -> Any:
     with open_import_log(invocation) as log:
         invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
         progress = ImportProgress(invocation.client, splitter, log)
+        submissions: dict[Batch, tuple[int, Any]] = {}
         while "resumed_count" not in summary:
             batches = progress.plan_batches(batch_size)
             summary |= {"batch_count": len(batches), "request_id": log.import_id}
+            inventory = DaemonInventory(invocation.client, commands)
             with contextlib.suppress(CheckpointChangedError):
-                summary |= _apply_batches(invocation, batches, progress, DaemonInventory(invocation.client, commands))
+                summary |= _apply_batches(invocation, batches, progress, inventory, submissions)
         missing_records = list_missing_records(invocation.client, commands) if summary["resumed_count"] else []
         log.is_complete = not missing_records
     if not missing_records:
@@ -60,8 +62,13 @@ def import_file(invocation: Invocation) -> Any:
 
 
 def _apply_batches(
-    invocation: Invocation, batches: list[Batch], progress: ImportProgress, inventory: DaemonInventory
+    invocation: Invocation,
+    batches: list[Batch],
+    progress: ImportProgress,
+    inventory: DaemonInventory,
+    submissions: dict[Batch, tuple[int, Any]],
 ) -> dict[str, object]:
+    """`submissions` has the command count and the result of each batch that this run has sent, in any plan."""
     total_count = batches[-1].end
     applied_count = resumed_count = deleted_override_count = epoch = 0
     deleted_overrides: list[object] = []
@@ -70,7 +77,9 @@ def _apply_batches(
         entries = progress.splitter.get_entries(batch)
         with locate_errors(invocation.options.file, entries, applied_count):
             applied_epoch = progress.find_applied_epoch(batch)
-        if applied_epoch is None:
+        if batch in submissions:
+            pending = []
+        elif applied_epoch is None:
             pending = [entry for entry in entries if not inventory.is_in_map(entry.command)]
         elif invocation.options.request_id:
             pending = []
@@ -79,12 +88,15 @@ def _apply_batches(
         if pending:
             with locate_errors(invocation.options.file, pending, applied_count):
                 result = progress.submit_batch(batch, build_command(pending, invocation.options.force))
+            submissions[batch] = len(pending), result
+        submitted_count, result = submissions.get(batch, (0, None))
+        if submitted_count:
             applied_epoch = result["epoch"]
             deleted_overrides += result.get("deleted_overrides", [])
             deleted_override_count += result.get("deleted_override_count", 0)
         epoch = max(epoch, applied_epoch or invocation.client.get_status()["epoch"])
         applied_count += len(entries)
-        resumed_count += len(entries) - len(pending)
+        resumed_count += len(entries) - submitted_count
         is_last = applied_count == total_count
         if is_last or sys.stderr.isatty() or time.monotonic() >= next_log_time:
             message = f"imported {applied_count}/{total_count} commands ({100 * applied_count // total_count}%)"
