@@ -535,11 +535,33 @@ class RestrictionFinder {
     if (credential.records.empty() && !may_be_cached && has_branched_before_creation(survivor, subject, in_source))
       return std::nullopt;
     const auto shared = find_shared_state(survivor, subject, in_source);
+    // The survivor's restore read the cached credential without keeping it, and a command has replaced it since.
+    if (!shared && in_source.records.empty() && credential.version > restored.version &&
+        contains_index(survivor.lineage.inputs.surviving, restored.version))
+      return Change{&survivor, credential, /*is_concurrent=*/true};
     if (!shared) report_unrecorded_start(survivor, subject);
     if (!shared || compute_access_digest(credential.access) == shared->access_digest) return std::nullopt;
     const bool is_concurrent = compute_access_digest(restored.access) != shared->access_digest;
     return Change{&survivor, credential, is_concurrent,
                   is_concurrent && !credential.records.empty() && version < restored.version};
+  }
+
+  // A survivor that started with another branch's cache lacks the restored state, but may have withdrawn a change.
+  void add_withdrawals(const Subject& subject, std::vector<Change>& changes) const {
+    for (const State& survivor : survivors_) {
+      if (!survivor.has_published_sections || survivor.lineage.inputs.cached.empty() ||
+          std::ranges::count(changes, &survivor, &Change::state) > 0)
+        continue;
+      const Credential credential = read_credential(subject, survivor);
+      const uint64_t version = get_version(credential, survivor);
+      const std::vector<StartState> states = read_start_states(survivor.records, subject.start_key);
+      const auto withdrawn = std::ranges::find_if(changes, [&](const Change& change) {
+        const Credential& other = change.credential;
+        return !change.is_outdated && other.version < version && other.access != credential.access &&
+               std::ranges::count(states, compute_access_digest(other.access), &StartState::access_digest) > 0;
+      });
+      if (withdrawn != changes.end()) *withdrawn = {&survivor, credential, withdrawn->is_concurrent};
+    }
   }
 
   // Returns the changes of the survivors that had `subject`, without those that the restored state or another one has
@@ -566,6 +588,7 @@ class RestrictionFinder {
         changes.push_back(std::move(*change));
       }
     }
+    if (subject.is_published && !changes.empty()) add_withdrawals(subject, changes);
     std::vector<Change> current_changes;
     std::ranges::copy_if(changes, std::back_inserter(current_changes), [&](const Change& change) {
       const uint64_t version = change.credential.version;

@@ -291,3 +291,34 @@ def test_history_that_started_between_a_deletion_and_a_recreation_deletes_nothin
     restore_member(cluster, "--file", third_backup)
     cluster.start()
     assert count_credentials(cluster) == 2
+
+
+def test_old_cache_revives_no_key_that_a_restored_history_has_replaced(cluster, tmp_path, keys):
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    set_credentials(cluster, keys[0])
+    write_cache(cluster, tmp_path / "cache")
+    restore_member(cluster, "--file", backup_file)
+    cluster.start()
+    set_credentials(cluster, keys[1])
+    restore_member(cluster, "--file", backup_file, "--cache", tmp_path / "cache")
+    cluster.start()
+    assert [item["public_key"] for item in list_items(cluster, "agents")] == [keys[1]]
+    assert "vm" not in list_names(cluster, "clients")
+
+
+def test_rotation_after_a_preferred_cache_supersedes_the_key_of_an_earlier_history(cluster, tmp_path, keys):
+    set_credentials(cluster, create_key_file(tmp_path / "first.pem"))
+    first_backup = save_backup(cluster, tmp_path / "first")
+    set_credentials(cluster, keys[0])
+    second_backup = save_backup(cluster, tmp_path / "second")
+    set_credentials(cluster, keys[1])
+    original_directory = copy_member(cluster.members[0], tmp_path / "original")
+    restore_member(cluster, "--file", first_backup)
+    cluster.start()
+    write_cache(cluster, tmp_path / "cache")
+    restore_on_new_machine(cluster, "--file", second_backup, "--cache", tmp_path / "cache", "--prefer-cache")
+    set_credentials(cluster, keys[2])
+    restore_member(cluster, "--file", second_backup, "--member-dir", original_directory)
+    cluster.start()
+    assert [item["public_key"] for item in list_items(cluster, "agents")] == [keys[2]]
+    assert [item["public_keys"] for item in list_items(cluster, "clients") if item["name"] == "vm"] == [[keys[2]]]
