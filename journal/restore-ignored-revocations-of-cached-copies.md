@@ -9,9 +9,11 @@ revoked after the next backup. A third restore revived both, although the member
 range of the second history, so none of its stores seemed to have had the credential.
 
 **Fix.** A history also had the versions in its start states, and the origin of each copy in its cache. A later store of the
-source's own history had every credential of the source.
+source's own history had every credential of the source. With `--prefer-cache`, a restore records the origin of a copy of a
+replaced version.
 
 **Cost.** None.
 
 **Test.** `tests/integration/test_restore_branches.py`:
-`test_deletion_is_kept_after_a_cache_has_supplied_the_rotation_of_an_earlier_restore`.
+`test_deletion_is_kept_after_a_cache_has_supplied_the_rotation_of_an_earlier_restore` and
+`test_rotation_of_a_cached_copy_applies_to_the_backup_of_its_origin`.

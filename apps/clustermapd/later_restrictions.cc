@@ -318,6 +318,11 @@ class RestrictionFinder {
         states.push_back({source_.command_index, get_version(credential, source_),
                           compute_access_digest(credential.access), is_deleted});
       }
+      // The cache has a copy of a version whose command it otherwise replaces.
+      if (const Credential kept = read_credential(subject, result, result_tokens);
+          subject.is_published && contains_index(inputs_.replaced, kept.version) &&
+          read_origin(result, subject.origin_key).version < kept.version)
+        record_origin(subject, kept);
       if (!states.empty()) add_write(start_state_writes_, subject.start_key, encode_start_states(states));
     };
     for (const auto& [name, token] : source_.tokens) record_subject(make_token_subject(name));
@@ -428,7 +433,8 @@ class RestrictionFinder {
     if (!is_copied && version <= survivor.find_last_shared_index(source_)) return true;
     // With a slow clock, another branch may have used the source's indexes for other commands.
     if (contains_index(source_.lineage.ranges, version)) {
-      return (subject.is_published && contains_index(survivor.lineage.inputs.cached, version)) ||
+      return (subject.is_published && (contains_index(survivor.lineage.inputs.cached, version) ||
+                                       had_cached_copy(survivor, subject, version))) ||
              read_origin(survivor.records, subject.origin_key).version == version;
     }
     return had_version(survivor, subject, version);

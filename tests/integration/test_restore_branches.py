@@ -322,3 +322,21 @@ def test_rotation_after_a_preferred_cache_supersedes_the_key_of_an_earlier_histo
     cluster.start()
     assert [item["public_key"] for item in list_items(cluster, "agents")] == [keys[2]]
     assert [item["public_keys"] for item in list_items(cluster, "clients") if item["name"] == "vm"] == [[keys[2]]]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_rotation_of_a_cached_copy_applies_to_the_backup_of_its_origin(cluster, tmp_path, keys, is_replaced):
+    set_credentials(cluster, keys[0])
+    first_backup = save_backup(cluster, tmp_path / "first")
+    set_credentials(cluster, keys[1])
+    second_backup = save_backup(cluster, tmp_path / "second")
+    restore_member(cluster, "--file", first_backup)
+    cluster.start()
+    write_cache(cluster, tmp_path / "first-cache")
+    source_options = [second_backup, "--prefer-cache"] if is_replaced else [first_backup]
+    restore_on_new_machine(cluster, "--file", *source_options, "--cache", tmp_path / "first-cache")
+    write_cache(cluster, tmp_path / "second-cache")
+    set_credentials(cluster, keys[2])
+    restore_member(cluster, "--file", second_backup, "--cache", tmp_path / "second-cache", "--prefer-cache")
+    cluster.start()
+    assert [item["public_key"] for item in list_items(cluster, "agents")] == [keys[2]]

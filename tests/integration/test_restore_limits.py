@@ -14,7 +14,7 @@ from harness.agents import create_key_file
 from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
 from test_restore import get_time_ms, list_items, run_backup_command, save_backup, write_cache
-from test_restore_branches import assign_client, grant_key
+from test_restore_branches import assign_client, grant_key, restore_on_new_machine
 from test_restore_clock import DAY_MS
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
 
@@ -133,3 +133,36 @@ def test_cache_from_a_restore_of_an_earlier_release_discards_no_command_of_a_new
     member.program = "clustermapd"
     cluster.start()
     assert "revoked" not in list_names(cluster, "clients") and len(list_items(cluster, "blocklist")) == 1
+
+
+@mark_known_issue("a start state does not show whether a cache lacked the client before or after the backup's version")
+def test_newer_backup_keeps_a_client_that_was_granted_again_after_an_earlier_restores_cache(cluster, tmp_path):
+    cluster.start()
+    grant_key(cluster, "vm", create_key_file(tmp_path / "revoked.pem"))
+    older_backup = save_backup(cluster, tmp_path / "older")
+    cluster.apply_command({"type": "client.revoke", "name": "vm"})
+    write_cache(cluster, tmp_path / "cache")
+    grant_key(cluster, "vm", create_key_file(tmp_path / "key.pem"))
+    newer_backup = save_backup(cluster, tmp_path / "newer")
+    restore_on_new_machine(cluster, "--file", older_backup, "--cache", tmp_path / "cache")
+    restore_member(cluster, "--file", newer_backup)
+    cluster.start()
+    check_promise("vm" in list_names(cluster, "clients"), "the restore deleted the newer backup's client")
+
+
+@mark_known_issue("a cache does not show which stores the restores of its history have read")
+def test_store_of_a_revocation_spares_the_client_that_a_cached_history_granted_again(cluster, tmp_path):
+    cluster.start()
+    grant_key(cluster, "vm", create_key_file(tmp_path / "revoked.pem"))
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    cluster.apply_command({"type": "client.revoke", "name": "vm"})
+    original_directory = copy_member(cluster.members[0], tmp_path / "original")
+    restore_member(cluster, "--file", backup_file)
+    cluster.start()
+    grant_key(cluster, "vm", create_key_file(tmp_path / "key.pem"))
+    write_cache(cluster, tmp_path / "cache")
+    restore_on_new_machine(cluster, "--file", backup_file, "--cache", tmp_path / "cache")
+    assert "vm" in list_names(cluster, "clients")
+    restore_member(cluster, "--from-survivor", "--member-dir", original_directory)
+    cluster.start()
+    check_promise("vm" in list_names(cluster, "clients"), "the restore deleted the source's client")
