@@ -13,8 +13,11 @@ Barrier::Barrier(const DaemonProcesses& processes, feed::TimePoint now)
   update_processes();
 }
 
-void Barrier::record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now) {
-  if (!confirmed_ids_.emplace(id, instance_id).second) return;
+void Barrier::record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now,
+                                  EpochNumber held_epoch) {
+  const auto [confirmation, is_new] = confirmed_ids_.try_emplace({id, instance_id});
+  confirmation->second = std::max(confirmation->second, held_epoch);
+  if (!is_new) return;
   stopping_processes_.erase({id, instance_id});
   const auto entry = pending_instances_.find(id);
   if (entry == pending_instances_.end() || entry->second != instance_id) return;
@@ -82,13 +85,21 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
 
 std::set<DaemonId> Barrier::list_isolated_lost_daemons() const {
   std::set<DaemonId> lost_ids;
-  size_t unconfirmed_count = 0;
-  for (const auto& [id, process] : processes_.get_latest()) {
-    if (process.is_up || confirmed_ids_.contains({id, process.instance_id})) continue;
-    ++unconfirmed_count;
-    if (process.is_marked_lost) lost_ids.insert(id);
+  const std::map<DaemonId, Process>& processes = processes_.get_latest();
+  for (const auto& [id, process] : processes) {
+    if (process.is_marked_lost && !confirmed_ids_.contains({id, process.instance_id})) lost_ids.insert(id);
   }
-  if (2 * unconfirmed_count <= processes_.get_latest().size()) lost_ids.clear();
+  if (lost_ids.empty()) return lost_ids;
+  std::vector<EpochNumber> held_epochs;
+  held_epochs.reserve(processes.size());
+  for (const auto& [id, process] : processes) {
+    const auto confirmation = confirmed_ids_.find({id, process.instance_id});
+    const EpochNumber held_epoch = confirmation == confirmed_ids_.end() ? EpochNumber{0} : confirmation->second;
+    held_epochs.push_back(pending_instances_.contains(id) ? EpochNumber{UINT64_MAX} : held_epoch);
+  }
+  const auto median = held_epochs.begin() + std::ssize(held_epochs) / 2;
+  std::ranges::nth_element(held_epochs, median);
+  std::erase_if(lost_ids, [&](DaemonId id) { return processes.at(id).lost_epoch <= *median; });
   return lost_ids;
 }
 

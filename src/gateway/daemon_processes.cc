@@ -62,6 +62,7 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   process.may_serve_stale_map = map::may_serve_stale_map(*daemon);
   process.is_marked_lost = daemon->serves_by_peering() && daemon->down_reason() != fb::DownReason::Shutdown &&
                            !process.instance_id.empty() && map::is_declared_stopped(*daemon);
+  process.lost_epoch = daemon->lost_epoch();
   const std::vector<std::string_view> device_classes = map::list_data_classes(*daemon);
   process.device_classes.assign(device_classes.begin(), device_classes.end());
 }

@@ -26,6 +26,7 @@ class DaemonProcesses {
     feed::TimePoint down_time{};
     bool is_declared_stopped = false;  // It could serve a stale map until `down_time`.
     bool is_marked_lost = false;       // It served by peering until then, and had not shut down.
+    EpochNumber lost_epoch = 0;
   };
 
   void handle_snapshot(const EpochState& state, feed::TimePoint now);

@@ -132,6 +132,7 @@ void RelayQueries::repeat_query(Query& query, net::Clock::duration interval) {
     queries_.erase(query.message.query_id());
     return;
   }
+  query.collector->update_query(query.message);
   send_query(query.message);
   query.timer.start_once(interval,
                          [this, &query, interval] { repeat_query(query, kRepeatBackoff.get_next_delay(interval)); });

@@ -23,6 +23,8 @@ class RelayQueries {
     virtual bool add_answer(const ProcessId& process_id, const pb::RelayAnswer& answer) = 0;
     // Called before each transmission of the query: at once, then at intervals that grow from 5 to 160 ms.
     virtual bool check_completion(net::Clock::duration elapsed_time) = 0;
+    // Called after check_completion(), to change `query` for the next transmission.
+    virtual void update_query(pb::RelayQuery& /*query*/) {}
   };
 
   RelayQueries(net::EventLoop& loop, ReplicaClient& replica);

@@ -2,8 +2,9 @@
 
 import pytest
 
+from harness import wait_until
 from harness.agents import create_key_file
-from harness.known_issues import check_promise, mark_known_issue
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from object_store.store import SETTINGS, Store
 from object_store.test_store_fencing import (
     NAME,
@@ -92,3 +93,52 @@ def test_barrier_fails_until_a_majority_that_is_marked_lost_is_removed(create_cl
                 daemon.kill()
             mark_daemons(store, "daemon.remove", daemons)
             assert request_barrier(store, epoch, 50_000)["reached"]
+
+
+def test_barrier_fails_if_daemons_join_a_lost_minority_after_they_confirmed_the_fence(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+        daemons = get_acting_daemons(store)
+        confirmed_daemons = [daemon for daemon in store.daemons if daemon not in daemons][:2]
+        with cut_off_from_map(daemons):
+            epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+            mark_daemons(store, "daemon.mark_down", daemons)
+            wait_until(lambda: not request_barrier(store, epoch, 500)["pending_daemons"], "the confirmations")
+            with cut_off_from_map(confirmed_daemons):
+                mark_daemons(store, "daemon.mark_lost", daemons)
+                barrier = request_barrier(store, epoch, 4000)
+                assert not barrier["reached"]
+                assert barrier["unconfirmed_down_daemons"] == sorted(daemon.id for daemon in daemons)
+            assert request_barrier(store, epoch, 50_000)["reached"]
+
+
+@mark_known_issue("the barrier counts daemons that are down and out in the stale map of the lost processes")
+def test_lost_acting_set_stops_although_daemons_that_were_out_have_returned(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+        primary, *_ = daemons = get_acting_daemons(store)
+        returning_daemons = [daemon for daemon in store.daemons if daemon not in daemons][:3]
+        mark_daemons(store, "daemon.mark_out", returning_daemons)
+        stop_unrelated_daemons(store, daemons, 3)
+        with cut_off_from_map(daemons):
+            store.network.isolate_daemons({daemon.id for daemon in daemons})
+            epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+            store.start_daemons(returning_daemons)
+            mark_daemons(store, "daemon.mark_down", daemons)
+            mark_daemons(store, "daemon.mark_lost", daemons)
+            is_reached = request_barrier(store, epoch, 50_000)["reached"]
+            has_written = is_reached_within(lambda: primary.write_object(NAME, "fenced") == {"result": {}}, 30)
+            check_promise(not (is_reached and has_written), "the fenced instance wrote")
+
+
+@mark_known_issue("the barrier cannot tell a stopped majority from one that is cut off")
+def test_barrier_succeeds_after_a_stopped_majority_is_marked_lost(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"])
+        daemons = store.daemons[:5]
+        for daemon in daemons:
+            daemon.kill()
+        mark_daemons(store, "daemon.mark_down", daemons)
+        mark_daemons(store, "daemon.mark_lost", daemons)
+        epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+        check_promise(request_barrier(store, epoch, 4000)["reached"], "the barrier timed out")

@@ -23,12 +23,22 @@ class BarrierCollector final : public RelayQueries::Collector {
   bool add_answer(const RelayQueries::ProcessId& /*process_id*/, const pb::RelayAnswer& answer) override {
     const feed::TimePoint now = os::BootClock::now();
     for (const pb::RelayAnswer::Session& session : answer.sessions()) {
-      barrier_.record_confirmation(session.daemon_id(), session.instance_id(), now);
+      barrier_.record_confirmation(session.daemon_id(), session.instance_id(), now, session.epoch());
     }
     return !barrier_.has_pending_daemons() && try_respond(/*has_timed_out=*/false);
   }
 
   bool check_completion(net::Clock::duration elapsed_time) override { return try_respond(elapsed_time >= timeout_); }
+
+  // A relay names only the daemons that hold the queried epoch, so a later `lost_epoch` alternates with `epoch_`.
+  void update_query(pb::RelayQuery& query) override {
+    EpochNumber epoch = epoch_;
+    if (transmission_count_++ % 2 == 1) {
+      for (const DaemonId id : barrier_.list_isolated_lost_daemons())
+        epoch = std::max(epoch, services_.daemon_processes.get_latest().at(id).lost_epoch);
+    }
+    query.set_barrier_epoch(epoch);
+  }
 
  private:
   // The controller's latest answer. Its callback may outlive the collector.
@@ -72,8 +82,8 @@ class BarrierCollector final : public RelayQueries::Collector {
     if (std::string obstacle = check_peering(); !obstacle.empty()) return obstacle;
     if (const size_t lost_count = barrier_.list_isolated_lost_daemons().size(); lost_count > 0) {
       return fmt::format(
-          "most daemons are down, so {} that are marked lost may be cut off with them and still serve; start half of "
-          "all daemons, or power off the lost ones and replace or remove them",
+          "most daemons are down or cut off, so {} that are marked lost may still serve with them; start half of all "
+          "daemons, remove the retired ones, or power off the lost ones and replace or remove them",
           lost_count);
     }
     if (os::BootClock::now() >= barrier_.get_stop_time()) return "";
@@ -111,6 +121,7 @@ class BarrierCollector final : public RelayQueries::Collector {
   EpochNumber epoch_;
   std::chrono::milliseconds timeout_;
   Barrier barrier_;
+  size_t transmission_count_ = 0;
   std::shared_ptr<PeeringCheck> check_ = std::make_shared<PeeringCheck>();
 };
 

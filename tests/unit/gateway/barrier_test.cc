@@ -133,7 +133,9 @@ TEST_F(BarrierTest, WaitsForALostProcessWhileTheUnconfirmedOnesAreAMajority) {
   processes.handle_snapshot(state, now += 1h);
   Barrier barrier(processes, now);
   EXPECT_THAT(barrier.list_isolated_lost_daemons(), ElementsAre(0));
-  barrier.record_confirmation(2, "a", now);
+  barrier.record_confirmation(2, "a", now, daemons[0].lost_epoch - 1);
+  EXPECT_THAT(barrier.list_isolated_lost_daemons(), ElementsAre(0));
+  barrier.record_confirmation(2, "a", now, daemons[0].lost_epoch);
   EXPECT_THAT(barrier.list_isolated_lost_daemons(), IsEmpty());
   change_daemon(0, [](fb::DaemonT& daemon) { daemon.instance_id.clear(); });
   EXPECT_THAT(list_lost_ids(), IsEmpty());
