@@ -54,7 +54,8 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
   if (is_booted_process && notice.has_failure_report()) add_failure_report(*sender, entry, now);
   if (is_booted_process || notice.has_boot())
     get_timers(*sender, now).answers_beacon_requests = entry.answers_beacon_requests();
-  if (is_booted_process && notice.has_status_report()) get_timers(*sender, now).hang_detector.add_status_report(now);
+  if (is_booted_process && notice.has_status_report())
+    get_timers(*sender, now).hang_detector.add_status_report(notice.status_report(), now);
   if (!sender->up() || !is_booted_process) {
     if (notice.has_boot() || (notice.has_cancel_boot() && !sender->up())) add_boot_request(*sender, entry, now);
     return;

@@ -335,7 +335,7 @@ class PeerEvidenceTest : public TrackerTest {
         entry.mutable_notice()->mutable_failure_report()->set_target_id(peer_id);
         tracker.add_notice(entry, now);
       } else {
-        pg.set_state(pb::DaemonNotice::PgStatus::CLEAN);
+        pg.set_state(active_state);
         pg.add_complete_daemon_ids(peer_id);
       }
     }
@@ -369,6 +369,7 @@ class PeerEvidenceTest : public TrackerTest {
 
   std::set<std::pair<DaemonId, DaemonId>> links, reported_links;
   Ids hung_ids, down_ids;
+  pb::DaemonNotice::PgStatus::State active_state = pb::DaemonNotice::PgStatus::CLEAN;
 };
 
 TEST_F(PeerEvidenceTest, HungRackOfTwoGoesDownTwoSecondsAfterItsReports) {
@@ -402,6 +403,20 @@ TEST_F(PeerEvidenceTest, DaemonThatLosesOneStatusReportIsNotHung) {
   start_reports({0, 1, 2}, {3, 4, 5});
   for (int second = 0; second < 60; ++second) {
     hung_ids = second % 5 == 0 && second != 30 ? Ids() : Ids{3, 4, 5};
+    ASSERT_EQ(run_for(1s), Ids());
+  }
+}
+
+TEST_F(PeerEvidenceTest, ReportsOfStateChangesDoNotShortenTheExpectedInterval) {
+  create_racks({3, 3});
+  add_peers({0, 1, 2}, {3, 4, 5});
+  for (int second = 0; second < 12; ++second) {
+    active_state = second % 2 == 0 ? pb::DaemonNotice::PgStatus::DEGRADED : pb::DaemonNotice::PgStatus::CLEAN;
+    run_for(1s);
+  }
+  start_reports({0, 1, 2}, {3, 4, 5});
+  for (int second = 1; second < 30; ++second) {
+    hung_ids = second % 5 == 0 ? Ids() : Ids{3, 4, 5};
     ASSERT_EQ(run_for(1s), Ids());
   }
 }
