@@ -23,7 +23,7 @@ from harness.relay_connection import FrameStream
 from harness.reporting_fleet import ALL_FEATURES
 from harness.scripted_replica import get_message_type
 from harness.signed_hello import add_agent, hash_name, send_relay_hello
-from harness.subscribers import create_daemon, grant_client, send_hello
+from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 
 BEACON_REQUEST_TIMEOUT_S = 3
 MAX_RACK_SESSIONS = 1 << 17
@@ -309,6 +309,20 @@ def test_rack_relay_refuses_a_daemon_whose_boot_its_upstream_would_drop(cluster)
     assert disconnect.code == "unavailable" and "lacks a feature" in disconnect.message
 
 
+def test_daemon_that_declares_its_features_only_in_its_hello_boots_through_a_rack_relay(cluster):
+    daemon = create_daemon(cluster, 0, rack="rack0")
+    relay = start_relay(cluster, "a0", rack="rack0")
+    with contextlib.closing(send_hello(cluster, relay.port, daemon, features=ALL_FEATURES)) as connection:
+        expect_event(connection, "heartbeat")
+
+        def is_up_after_notice():
+            connection.send_request(notice={"boot": {"addresses": ["198.51.100.1:6800"]}})
+            return cluster.members[0].get("/v1/daemons/0").json["item"]["up"]
+
+        wait_until(is_up_after_notice, "the boot")
+        cluster.apply_command({"type": "feature.require", "feature": "acting_sets"})
+
+
 def test_session_limit_of_a_rack_relay_covers_all_of_its_connections(cluster, stack):
     relay = cluster.add_relay("a0", rack="rack0")
     first, second = (connect_as_relay(stack, relay, []) for _ in range(2))
@@ -330,7 +344,7 @@ def test_oversized_fields_of_a_rack_relay_do_not_disconnect_its_upstream(cluster
         connection.send_request(report={"metrics": metrics | {"agent_stale": 1}})
         status = {"name_hash": hash_name("a0"), "release": "9" * 65_500}
         connection.send_request(report={"fleet_status": {"relays": [status]}})
-    send_notices(connection, [(1, {"boot": {"addresses": ["x" * 65_500]}})])
+    send_notices(connection, [(1, {"boot": {"addresses": ["x" * 65_500], "features": ALL_FEATURES}})])
     wait_until(lambda: cluster.sum_metric("agent_stale") == 3, "the metrics of all connections")
     wait_until(lambda: cluster.sum_metric("relay_notices_refused_total") == 1, "the refusal of the notice")
     assert "code=malformed" not in core.log_file.read_text()

@@ -41,7 +41,7 @@ SessionRecord* find_daemon(Downstream& forwarder, uint64_t sender_id) {
 
 // Every daemon behind an agent or a rack's relay has kBaselineFeatures. By a boot without one, a rack's relay or an
 // enroller's agent could block that feature for the whole cluster, even against `force`.
-bool is_forged_boot(const RecordReader& records, const SessionRecord& daemon, const pb::DaemonNotice& notice) {
+bool needs_baseline_features(const RecordReader& records, const SessionRecord& daemon, const pb::DaemonNotice& notice) {
   if (!notice.has_boot() || (kBaselineFeatures & ~notice.boot().features()) == 0) return false;
   return !map::find_relay_rack(records, daemon.relay_name).empty() || needs_session_proofs(records, daemon.agent_host);
 }
@@ -217,15 +217,17 @@ void SessionTable::recheck_held_epochs(EpochNumber epoch) {
 }
 
 void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) {
+  const bool needs_hello_features = needs_baseline_features(context_.get_records(), daemon, notice);
   // No daemon can send a larger notice, and the next relay would close the connection for a report that is too large.
   if (!is_authorized(daemon) || notice.ByteSizeLong() > kMaxSubscriberRequestBytes ||
-      is_forged_boot(context_.get_records(), daemon, notice)) {
+      (needs_hello_features && (kBaselineFeatures & ~daemon.identity.features) != 0)) {
     ++context_.counters.refused_notice_count;
   } else if (!notice_limiter_.try_admit_notice(daemon.identity.daemon_id, notice, context_.host.get_time())) {
     ++context_.counters.dropped_notice_count;
   } else {
     ++context_.counters.forwarded_notice_count;
     pb::DaemonNotice forwarded = notice;
+    if (needs_hello_features) forwarded.mutable_boot()->set_features(daemon.identity.features);
     forwarded.set_origin_time_ns(encode_clock_reading(find_origin_time(*daemon.downstream, notice)));
     context_.upstream.forward_notice(daemon, forwarded);
   }
