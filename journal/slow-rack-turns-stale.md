@@ -40,6 +40,10 @@ from 1,300 to 9,000 then lag by at most 2.6 s. At 1,100 and below, the backlog o
 
 Cost: a rack that is slow only briefly reduces bulk writes for a few seconds.
 
+Another model varied the load, in simulation only. With batches of 1,000, racks at 1,500, 2,000, 5,000 and 8,000 changes/s lagged
+by 4 to 8 s within 12 s, and `KeepsASlowRackFreshUnderLargeBatches` is expected to fail. A rack that fell to 1,500 or 2,000 during
+a burst lagged by 7 s and 3.4 s. No fix was attempted.
+
 ## Why one slow link stays open
 
 A fresh daemon has every epoch that is 3 s old, and a grant's random key cannot be compressed. A link below the rate of

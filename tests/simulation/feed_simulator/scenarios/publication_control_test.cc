@@ -199,6 +199,14 @@ TEST_F(PublicationControlTest, KeepsARackJustAboveTheFloorFresh) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag, 3s), "max_lag");
 }
 
+// Known issue: the pacing does not bound a slow rack's lag under batches of 1,000 changes.
+TEST_F(PublicationControlTest, KeepsASlowRackFreshUnderLargeBatches) {
+  start_fleet(100'000);
+  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 5000);
+  const Duration max_lag = run_load(12s, 1000).max_lag;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag, 3s), "max_lag");
+}
+
 TEST_F(PublicationControlTest, IgnoresASlowHostWithMostOfItsRacksDaemons) {
   start_fleet(100'000, 2);
   for (size_t index = 0; index < 2; ++index) set_capacity(index, 2000);
