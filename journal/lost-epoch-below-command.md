@@ -9,9 +9,12 @@ up. Its peers would never have counted it as lost for its last interval.
 commands, except before an entry of the controller.
 
 **Fix.** The leader also postpones the seal for a body that may contain `daemon.mark_lost`. The command is no single-epoch
-submission, which would bypass the admission queue and the fault budget. No format changes. The value can still be too low
-under a leader of 0.4, or if the commands before it fill the epoch's 16 MiB.
+submission, which would bypass the admission queue and the fault budget. No format changes. If the epoch is sealed
+anyway, at its limit of 16 MiB or by an earlier leader, the command is rejected with the retryable `epoch_full`.
 
-**Cost.** The leader searches each body for four patterns. A match delays a seal until its result.
+**Open.** A leader of 0.4 still applies the command in a later epoch. It runs the module of 0.4, so no new code is involved.
 
-**Test.** `tests/simulation/scenarios/exact_epoch_test.cc`.
+**Cost.** The leader searches each body for four patterns. A match delays a seal until its result, and may get
+`epoch_full` although it is another command.
+
+**Tests.** `tests/simulation/scenarios/exact_epoch_test.cc`, and `tests/integration/test_lost_epoch.py`, which has the expected failure.

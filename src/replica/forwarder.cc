@@ -10,6 +10,8 @@ using std::chrono::milliseconds;
 constexpr Duration kScanInterval = milliseconds(5);
 constexpr Duration kDeclinedRetryInterval = milliseconds(10);
 constexpr Duration kUnansweredRetryInterval = milliseconds(500);
+// The leader declines with `unavailable` while it probes the voters' disks. The command then needs a second fsync.
+constexpr Duration kDiskProbeTimeout = milliseconds(4000);
 // Added to Settings::result_timeout, so that a caller normally sees the result `timeout` and not `unknown`.
 constexpr Duration kReplyTimeoutMargin = milliseconds(3000);
 constexpr size_t kMaxSubmitBytes = 32 << 20;
@@ -69,7 +71,7 @@ std::optional<pb::CommandError> Forwarder::find_reason_to_fail(const Submission&
   if (leader_id == 0 && context_.now - last_leader_time >= kElectionWaitTimeout) {
     return make_no_quorum_error(context_.member_id);
   }
-  if (!submission.is_in_flight && !has_open_attempt(submission) && age >= kElectionWaitTimeout &&
+  if (!submission.is_in_flight && !has_open_attempt(submission) && age >= submission.decline_timeout &&
       (leader_id == 0 || submission.decline_reason)) {
     return submission.decline_reason.value_or(make_no_quorum_error(context_.member_id));
   }
@@ -150,6 +152,7 @@ void Forwarder::deliver_replies() {
       finish_submission(position, std::move(*reply.mutable_reply()));
     } else {
       submission.decline_reason = reply.declined();
+      if (reply.declined().code() == ErrorCode::kUnavailable) submission.decline_timeout = kDiskProbeTimeout;
       submission.next_attempt_time = context_.now + kDeclinedRetryInterval;
     }
   }

@@ -39,7 +39,8 @@ class Forwarder {
     Duration start_time{};
     Duration next_attempt_time{};
     bool is_in_flight = false;
-    std::vector<uint64_t> superseded_attempts;  // Each was in flight when the next was sent.
+    Duration decline_timeout = kElectionWaitTimeout;  // The age from which a declined submission is refused.
+    std::vector<uint64_t> superseded_attempts;        // Each was in flight when the next was sent.
     std::optional<pb::CommandError> decline_reason;
   };
   using Submissions = std::map<uint64_t, Submission>;  // By the number of the latest attempt.

@@ -99,8 +99,9 @@ std::optional<pb::CommandError> ResultProposer::find_imposed_error() const {
   if (misprediction_ && misprediction_->command_index == index && misprediction_->imposed_error) {
     return misprediction_->imposed_error;
   }
-  const pb::Commands& entry = context_.sequencer.get_command(index).batch->entry;
-  if (!entry.single_epoch() || entry.epoch() == sealed_epoch_ + 1) return std::nullopt;
+  const auto& [batch, command] = context_.sequencer.get_command(index);
+  const pb::Commands& entry = batch->entry;
+  if (entry.epoch() == sealed_epoch_ + 1 || !needs_exact_epoch(entry, *command)) return std::nullopt;
   return make_error(ErrorCode::kEpochFull,
                     fmt::format("epoch {} reached its limit of {} bytes", entry.epoch(), kMaxUnsealedBytes));
 }

@@ -6,9 +6,13 @@ void SyncMonitor::update_progress() {
   for (const pb::PaxosMember& member : context_.core.get_configuration().members()) {
     if (member.learner()) continue;
     const paxos::PeerStatus status = context_.core.get_peer_status(member.id());
-    Progress& progress = voters_.try_emplace(member.id(), Progress{status.durable_index, context_.now}).first->second;
+    const Progress initial_progress{status.durable_index, context_.core.get_last_index(), context_.now};
+    Progress& progress = voters_.try_emplace(member.id(), initial_progress).first->second;
     const bool has_synced = std::exchange(progress.durable_index, status.durable_index) < status.durable_index;
-    if (has_synced) progress.sync_time = context_.now;
+    if (status.durable_index > progress.baseline_index) {
+      progress.baseline_index = status.durable_index;
+      progress.sync_time = context_.now;
+    }
     if (has_synced || status.durable_index >= status.last_index) progress.wait_start_time = context_.now;
   }
 }

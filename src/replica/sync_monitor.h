@@ -25,6 +25,8 @@ class SyncMonitor {
 
   struct Progress {
     paxos::LogIndex durable_index;
+    // Only a higher `durable_index` proves a recent sync: a voter reports its old entries again in each ballot.
+    paxos::LogIndex baseline_index;
     Duration wait_start_time;  // For the next sync.
     Duration sync_time = paxos::kDistantPast;
   };

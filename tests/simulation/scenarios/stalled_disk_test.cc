@@ -13,6 +13,11 @@ class StalledDisk : public Scenario {
   void set_sync_latency(int follower_count, Duration latency) {
     for (int index = 0; index < follower_count; ++index) followers[index]->set_sync_latency(latency);
   }
+
+  void set_link_states(int follower_count, const Machine* receiver, LinkState state) {
+    for (int index = 0; index < follower_count; ++index)
+      cluster.get_network().set_link_state(followers[index]->get_id(), receiver->get_id(), state);
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, StalledDisk, testing::Range(0, 3));
 
@@ -33,10 +38,42 @@ TEST_P(StalledDisk, CountsForNoRemovalInAnIdleCluster) {
   EXPECT_TRUE(client.wait_for_write({leader}, 1s));
 }
 
+TEST_P(StalledDisk, CountsForNoRemovalAfterALeaderChange) {
+  Machine* const successor = followers[2];
+  ASSERT_TRUE(client.wait_for_write({leader}, 1s));
+  // The successor misses their last votes, and gets their first replies after it has established its ballot.
+  set_link_states(2, successor, LinkState::kDropping);
+  ASSERT_TRUE(client.wait_for_write({leader}, 1s));
+  scheduler.run_for(100ms);
+  set_sync_latency(2, 60s);
+  ASSERT_TRUE(client.wait_for_write({leader}, 1s));
+  scheduler.run_for(3s);
+  ASSERT_TRUE(run_command(*leader, make_member_command(pb::Command::TRANSFER_LEADER, successor->get_id())).result);
+  ASSERT_TRUE(scheduler.run_until([&] { return cluster.find_leader() == successor; }, 5s));
+  leader = successor;
+  ASSERT_TRUE(client.wait_for_write({leader}, 1s));
+  set_link_states(2, successor, LinkState::kOpen);
+  scheduler.run_for(500ms);
+  EXPECT_FALSE(remove_member(followers[3]).result);
+  EXPECT_TRUE(client.wait_for_write({leader}, 1s));
+}
+
 TEST_P(StalledDisk, SlowDisksPermitARemoval) {
   set_sync_latency(4, 600ms);
   scheduler.run_for(3s);
   EXPECT_TRUE(remove_member(followers[2]).result);
+}
+
+TEST_P(StalledDisk, RemovalWaitsForASlowProbe) {
+  for (const Duration latency : {1200ms, 2200ms}) {
+    for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(latency);
+    scheduler.run_for(10s);
+    const auto& request = client.submit_command(
+        *followers[0], make_member_command(pb::Command::REMOVE_MEMBER, followers.back()->get_id()));
+    ASSERT_TRUE(scheduler.run_until([&] { return request.is_finished(); }, 10s));
+    EXPECT_TRUE(request.result && !request.result->has_error());
+    followers.pop_back();
+  }
 }
 
 TEST_P(StalledDisk, NewWritesAreRefusedWhileAMajorityStalls) {

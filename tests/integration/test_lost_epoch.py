@@ -1,0 +1,59 @@
+"""`lost_epoch` is the epoch of its `daemon.mark_lost`, also behind large unresolved commands."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from harness.known_issues import check_promise, mark_known_issue
+from harness.replica_connection import make_daemon_command, make_local_command
+from harness.tokens import create_token, hash_token
+from test_final_outcomes import submit_commands
+from test_guard_upgrade import OLD_PROGRAM
+
+MARK_LOST = {"type": "daemon.mark_lost", "id": 0, "force": True}
+
+
+def make_large_batch(daemon_id):
+    """Writes almost 1 MiB."""
+    command = {"type": "attribute.set", "scope": f"daemon:{daemon_id}", "value": "v" * 3900}
+    return {"type": "batch", "commands": [command | {"key": f"k{index}"} for index in range(250)]}
+
+
+def mark_lost_after_batches(member, batch_count):
+    """Returns its result. With priority and a principal each, all commands enter the log before the first result."""
+    member.cluster.apply_command({"type": "batch", "commands": list(map(make_daemon_command, range(batch_count)))})
+    commands = []
+    for index, body in enumerate([*map(make_large_batch, range(batch_count)), MARK_LOST]):
+        name = f"writer{index}"
+        token = create_token(member.cluster, name, "admin")
+        caller = {"principal": name.encode(), "credential": bytes.fromhex(hash_token(token))}
+        commands.append(make_local_command(json.dumps(body).encode(), is_priority=True, **caller))
+    *batch_answers, answer = submit_commands(member, commands)
+    for batch_answer in batch_answers:
+        assert batch_answer.HasField("result") and not batch_answer.result.HasField("error"), batch_answer
+    return answer.result
+
+
+def get_lost_epoch(member):
+    return member.get("/v1/daemons/0?consistency=linearizable").json["item"].get("lost_epoch")
+
+
+def test_full_epoch_stores_no_earlier_lost_epoch(create_cluster):
+    [member] = create_cluster(member_count=1).members
+    result = mark_lost_after_batches(member, batch_count=19)
+    assert result.error.code == b"epoch_full" and result.error.retryable, (result, get_lost_epoch(member))
+    assert member.cluster.apply_command(MARK_LOST)["epoch"] == get_lost_epoch(member)
+
+
+@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of an earlier release")
+@mark_known_issue("a leader of release 0.4 seals the epoch that `daemon.mark_lost` stores before its result")
+def test_lost_epoch_under_a_leader_of_release_0_4(create_cluster):
+    if not subprocess.check_output([OLD_PROGRAM, "--version"], text=True).startswith("clustermapd 0.4."):
+        pytest.skip("needs release 0.4")
+    [member] = create_cluster(OLD_PROGRAM, member_count=1).members
+    result = mark_lost_after_batches(member, batch_count=2)
+    assert not result.HasField("error"), result
+    lost_epoch = get_lost_epoch(member)
+    check_promise(lost_epoch == result.epoch, f"lost_epoch is {lost_epoch}, and the command's epoch {result.epoch}")
