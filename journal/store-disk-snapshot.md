@@ -18,3 +18,4 @@ same map, as a disk that missed no write, so the store could refuse it only by n
 are unknown, as after a restore, one disk can also be the only answer.
 
 **Test.** `test_disk_snapshot_does_not_answer_alone_for_its_last_interval` in `tests/object_store/test_store_peers.py`.
+Both limits have an expected failure, `test_disk_snapshot_loses_no_write_*`.

@@ -6,6 +6,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from object_store.store import POOL_NAME, Client, Daemon, Store
 
 
@@ -78,6 +79,27 @@ def test_pg_waits_for_the_daemons_to_which_it_moved_in_the_lost_epochs(store):
 
     store.start_daemons(holders[:2])
     assert store.client.read_object("object0") == value
+
+
+@mark_known_issue("without past intervals, a disk snapshot counts as an answer")
+def test_disk_snapshot_loses_no_write_of_the_lost_epochs(store):
+    store.start(pg_count=1)
+    backup_file = save_backup(store)
+    reverted, intact, outdated = (store.daemons[daemon_id] for daemon_id in store.get_placement("object0")["acting"])
+    stop_daemons(store, [outdated])
+    store.client.write_object("object0")
+    journal_file = reverted.directory / "journal"
+    snapshot = journal_file.read_bytes()
+    value = store.client.write_object("object0")
+    stop_daemons(store, [reverted, intact])
+    journal_file.write_bytes(snapshot)
+    restore_map(store, backup_file)
+    stop_daemons(store, [reverted, intact, outdated])
+    store.start_daemons([reverted, outdated])
+    resume_io(store)
+    is_reached_within(lambda: bool(store.list_results(type="get", name="object0")), 60)
+    store.start_daemons([intact])
+    check_promise(store.client.read_object("object0") == value, "the write after the snapshot is lost")
 
 
 def test_recreated_pool_finds_its_objects_on_other_daemons(store):
