@@ -18,7 +18,8 @@ delays, failure reports have a sequence and a shutdown names its boot.
 in the replicas.
 
 **Limits.** A delay is not seen in a member of 0.4, in the network next to a library of 0.4, or between a member's relay and a
-controller that has received no timely reading from it, as after the controller's restart.
+controller that has received no timely reading from it, as after the controller's restart. The last two have expected failures.
+See also [a lasting latency](lasting-latency-hides-notice-age.md).
 
 **Cost.** 9 bytes in each notice, and one message per second from each relay process with daemons to each member. After a
 sender's clock has stopped for over 3 s, its notices are ignored for up to 10 s.

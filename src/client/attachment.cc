@@ -88,7 +88,9 @@ void Attachment::send_notice(const pb::DaemonNotice& notice) {
   if (!is_connected()) return;
   pb::AttachmentRequest request;
   *request.mutable_notice() = notice;
-  request.mutable_notice()->set_origin_time_ns(feed::encode_clock_reading(os::BootClock::now() - link_.clock_offset));
+  // Until the first ping is answered, the offset is unknown and the agent dates the notice.
+  if (link_.clock_offset != feed::Duration::min())
+    request.mutable_notice()->set_origin_time_ns(feed::encode_clock_reading(os::BootClock::now() - link_.clock_offset));
   socket_->try_send_message(request);
 }
 

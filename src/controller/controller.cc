@@ -110,7 +110,12 @@ class Controller {
       const feed::TimePoint origin_time =
           clock == nullptr ? now : clock->convert_time(entry.notice().origin_time_ns(), now);
       // The previous leader may have received a newer notice than one from before `leadership_start_time_`.
-      if (origin_time < std::max(now - feed::kMaxNoticeAge, leadership_start_time_)) continue;
+      if (origin_time < std::max(now - feed::kMaxNoticeAge, leadership_start_time_)) {
+        // An old notice adds no evidence, but still ends the evidence that it retracts.
+        tracker_.apply_withdrawal(entry, get_service_time());
+        status_.remove_contradicted_reports(entry);
+        continue;
+      }
       tracker_.add_notice(entry, get_service_time());
       sources_.add_notice(records_, entry);
       status_.add_notice(entry, get_service_time() - std::chrono::duration_cast<ServiceTime>(now - origin_time));

@@ -8,6 +8,7 @@
 
 #include "controller/failure_reports.h"
 #include "controller/hang_detector.h"
+#include "map/record_codec.h"
 #include "protocol/local.pb.h"
 #include "protocol/relay_control.pb.h"
 
@@ -28,6 +29,15 @@ class LivenessTracker {
   LivenessTracker(const RecordReader& records, const LivenessSettings& settings);
 
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
+  // For a notice that is too old for add_notice(). Ignores all but the withdrawal of a failure report.
+  void apply_withdrawal(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
+    if (!entry.notice().failure_report().withdrawn()) return;
+    const fb::Daemon* sender = find_daemon(entry.daemon_id());
+    if (sender != nullptr && map::to_view(sender->public_key()) == entry.public_key() &&
+        map::to_view(sender->instance_id()) == entry.instance_id()) {
+      add_failure_report(*sender, entry, now);
+    }
+  }
   // For a member that is not the leader, and so receives no notices. Restarts the beacon timeouts.
   void clear_notices(ServiceTime now);
   // Returns whether the epoch that wrote `changed_keys` marked a daemon down for its peers' reports.

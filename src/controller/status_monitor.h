@@ -34,6 +34,9 @@ class StatusMonitor {
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
     table_.add_notice(records_, entry, now);
   }
+  void remove_contradicted_reports(const pb::DaemonNoticeBatch::Entry& entry) {
+    table_.remove_contradicted_reports(records_, entry);
+  }
   void clear_notices();
   // Call it every second.
   void scan_reports(ServiceTime now);

@@ -7,15 +7,26 @@
 #include "map/record_codec.h"
 
 namespace clustermap::controller {
+namespace {
 
-void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
-  if (!entry.notice().has_status_report()) return;
+// Returns null unless `entry` is a status report of the boot that `records` show as up.
+const fb::Daemon* find_reporter(const RecordReader& records, const pb::DaemonNoticeBatch::Entry& entry) {
+  if (!entry.notice().has_status_report()) return nullptr;
   const pb::DaemonNotice::StatusReport& message = entry.notice().status_report();
   const auto* sender = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(entry.daemon_id()));
   if (sender == nullptr || !sender->up() || map::to_view(sender->public_key()) != entry.public_key() ||
       map::to_view(sender->instance_id()) != entry.instance_id() || message.epoch() < sender->up_from_epoch()) {
-    return;
+    return nullptr;
   }
+  return sender;
+}
+
+}  // namespace
+
+void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
+  const fb::Daemon* sender = find_reporter(records, entry);
+  if (sender == nullptr) return;
+  const pb::DaemonNotice::StatusReport& message = entry.notice().status_report();
   DaemonReport& report = edit_report(sender->id());
   // Notices can overtake each other when the daemon changes its relay or its agent.
   if (report.up_from_epoch == sender->up_from_epoch() && message.sequence() < report.sequence) return;
@@ -38,6 +49,22 @@ void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNotice
         message.epoch(), now};
   }
   pg_report_count_ += report.pgs.size();
+}
+
+void StatusTable::remove_contradicted_reports(const RecordReader& records, const pb::DaemonNoticeBatch::Entry& entry) {
+  const fb::Daemon* sender = find_reporter(records, entry);
+  if (sender == nullptr || !reports_.contains(sender->id())) return;
+  const pb::DaemonNotice::StatusReport& message = entry.notice().status_report();
+  DaemonReport& report = edit_report(sender->id());
+  if (message.sequence() < report.sequence) return;
+  for (const pb::DaemonNotice::PgStatus& pg : message.pgs()) {
+    const auto stored = report.pgs.find({pg.pool_id(), pg.pg()});
+    if (stored == report.pgs.end() || stored->second.epoch > message.epoch()) continue;
+    if (stored->second.state == pg.state() && std::ranges::equal(stored->second.complete_ids, pg.complete_daemon_ids()))
+      continue;
+    report.pgs.erase(stored);
+    --pg_report_count_;
+  }
 }
 
 void StatusTable::remove_expired_reports(ServiceTime now) {

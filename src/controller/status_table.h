@@ -48,6 +48,8 @@ class StatusTable {
 
   // Ignores a notice that is no status report, or is not from the process that `records` show as up.
   void add_notice(const RecordReader& records, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
+  // For a notice that is too old to count: removes its sender's earlier statements with another state or other copies.
+  void remove_contradicted_reports(const RecordReader& records, const pb::DaemonNoticeBatch::Entry& entry);
   void remove_expired_reports(ServiceTime now);
 
   const std::map<DaemonId, std::shared_ptr<const DaemonReport>>& get_reports() const { return reports_; }

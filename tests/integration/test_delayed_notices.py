@@ -9,6 +9,8 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.slow_link import SlowLink
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, send_hello
 from harness.upgrades import transfer_leadership
 
@@ -58,8 +60,8 @@ def make_report_sender(member, connection):
     boot_daemon(member, connection, 0)
     epoch = create_pool(member.cluster)
 
-    def send_report(used_bytes, has_clean_pg, origin_time_ns=None):
-        pgs = [{"pool_id": 1, "state": "CLEAN", "complete_daemon_ids": [0]}] if has_clean_pg else []
+    def send_report(used_bytes, has_pg, origin_time_ns=None, state="CLEAN"):
+        pgs = [{"pool_id": 1, "state": state, "complete_daemon_ids": [0]}] if has_pg else []
         report = {"epoch": epoch, "used_bytes": used_bytes, "capacity_bytes": 100, "pgs": pgs}
         connection.send_request(notice={"status_report": report, "origin_time_ns": origin_time_ns or read_clock()})
 
@@ -69,6 +71,18 @@ def make_report_sender(member, connection):
 def read_clock():
     """That of another machine, in nanoseconds."""
     return time.monotonic_ns() + 10**15
+
+
+def connect_daemon_with_clock(member, daemon_id, **fields):
+    credentials = create_daemon(member.cluster, daemon_id, **fields)
+    hello_fields = {"has_clock_nonces": True, "nonce": read_clock()}
+    connection = send_hello(member.cluster, member.subscriber_port, credentials, **hello_fields)
+    expect_event(connection, "heartbeat")
+    return contextlib.closing(connection)
+
+
+def get_expired_origin_time():
+    return read_clock() - 100 * 10**9
 
 
 def test_report_that_waited_in_a_paused_agent_is_ignored(cluster, open_client, public_key):
@@ -104,10 +118,7 @@ def test_report_without_clock_readings_that_waited_in_a_paused_member_is_ignored
 
 @pytest.mark.parametrize("changes_leader", [False, True])
 def test_report_that_the_network_delayed_is_ignored(cluster, follower, changes_leader):
-    credentials = create_daemon(cluster, 0)
-    hello_fields = {"has_clock_nonces": True, "nonce": read_clock()}
-    with contextlib.closing(send_hello(cluster, follower.subscriber_port, credentials, **hello_fields)) as connection:
-        expect_event(connection, "heartbeat")
+    with connect_daemon_with_clock(follower, 0) as connection:
         send_report = make_report_sender(follower, connection)
         # The relay underestimates an age by the delay of the fastest reading, so this one is ahead of the clock.
         connection.send_request(confirmation_request={"nonce": read_clock() + 10**9})
@@ -121,3 +132,84 @@ def test_report_that_the_network_delayed_is_ignored(cluster, follower, changes_l
         send_report(2, True, origin_time_ns)
         assert count_clean_pgs(cluster, send_report, 3) == 0
         assert count_clean_pgs(cluster, send_report, 4, True) == 1
+
+
+def test_delayed_report_invalidates_only_the_report_that_it_contradicts(cluster, follower):
+    with connect_daemon_with_clock(follower, 0) as connection:
+        send_report = make_report_sender(follower, connection)
+        assert count_clean_pgs(cluster, send_report, 1, True) == 1
+        send_report(2, True, get_expired_origin_time())
+        assert count_clean_pgs(cluster, send_report, 3) == 1
+        send_report(4, True, get_expired_origin_time(), "INACTIVE")
+        assert count_clean_pgs(cluster, send_report, 5) == 0
+
+
+def test_delayed_withdrawal_ends_a_failure_report(cluster, follower):
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(connect_daemon_with_clock(follower, n, rack=f"rack{n}")) for n in range(5)]
+        for daemon_id, connection in enumerate(connections):
+            boot_daemon(follower, connection, daemon_id)
+        cluster.apply_command({"type": "flag.set", "flag": "nodown", "scope": "cluster"})
+        report = {"target_id": 0, "target_up_from_epoch": follower.get("/v1/daemons/0").json["item"]["up_from_epoch"]}
+
+        def is_mark_down_due(*notices):
+            for connection in connections[1:]:
+                for notice in notices:
+                    connection.send_request(notice={"origin_time_ns": read_clock()} | notice)
+            time.sleep(0.2)  # Stays below the relay's rate limit for notices.
+            return any("have failed" in warning["message"] for warning in follower.get("/v1/health").json["warnings"])
+
+        notice = {"failure_report": report}
+        wait_until(lambda: is_mark_down_due(notice), "the failure of daemon 0")
+        # The report precedes each withdrawal, so that it cannot expire instead.
+        withdrawal = {"failure_report": report | {"withdrawn": True}, "origin_time_ns": get_expired_origin_time()}
+        wait_until(lambda: not is_mark_down_due(notice, withdrawal), "the withdrawal of the reports", timeout_s=30)
+
+
+@mark_known_issue("a library of release 0.4 sends no clock readings")
+def test_report_without_clock_readings_that_the_network_delayed_is_ignored(cluster, follower):
+    with contextlib.closing(SlowLink(cluster.ports.allocate_ports(), follower.subscriber_port)) as link:
+        connection = send_hello(cluster, link.port, create_daemon(cluster, 0))
+        with contextlib.closing(connection):
+            expect_event(connection, "heartbeat")
+            send_report = make_report_sender(follower, connection)
+            # The link forwards the first report, of about 60 bytes, and then nothing for its transmission time.
+            link.bytes_per_second = 12
+            send_report(1, False)
+            time.sleep(0.5)
+            send_report(2, True)
+            time.sleep(MAX_NOTICE_AGE_S)
+            link.bytes_per_second = None
+            check_promise(count_clean_pgs(cluster, send_report, 3) == 0, "the delayed report counts")
+
+
+@mark_known_issue("a latency that lasts for 10 s is taken for a clock offset")
+def test_report_behind_a_lasting_latency_is_ignored(cluster, follower):
+    latency_ns = 4 * MAX_NOTICE_AGE_S * 10**9
+    with connect_daemon_with_clock(follower, 0) as connection:
+        send_report = make_report_sender(follower, connection)
+
+        def is_delayed_report_counted():
+            connection.send_request(confirmation_request={"nonce": read_clock() - latency_ns})
+            send_report(1, True, read_clock() - latency_ns)
+            time.sleep(0.2)
+            return any(pool["clean_pg_count"] for pool in follower.get("/v1/usage").json.get("pools", []))
+
+        check_promise(not is_reached_within(is_delayed_report_counted, 60), "the delayed report counts")
+
+
+@mark_known_issue("a restarted controller has no earlier clock reading by which to date a relay's backlog")
+def test_report_that_waited_in_a_replica_across_a_controller_restart_is_ignored(cluster, follower):
+    with contextlib.closing(connect_daemon(follower, 0)) as connection:
+        send_report = make_report_sender(follower, connection)
+        # A relay or a replica discards the report if a timeout precedes it, so one attempt may not show the bug.
+        for used_bytes in range(1, 30, 3):
+            if cluster.wait_for_leader() is follower:
+                transfer_leadership(next(member for member in cluster.members if member is not follower))
+            assert count_clean_pgs(cluster, send_report, used_bytes) == 0
+            leader = cluster.wait_for_leader()
+            with delay_notices(follower.find_process_ids("replica")):
+                send_report(used_bytes + 1, True)
+                for process_id in leader.find_process_ids("controller"):
+                    os.kill(process_id, signal.SIGKILL)
+            check_promise(count_clean_pgs(cluster, send_report, used_bytes + 2) == 0, "the delayed report counts")
