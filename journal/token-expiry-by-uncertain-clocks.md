@@ -14,6 +14,6 @@ the lower bound by the pause, which could expire a fence early.
 may be wrong. The fast clock also turned an overlap of 3 s into 2 h, so the leader refuses a token's TTL or overlap while
 the clocks of no majority agree.
 
-**Cost.** Tokens with an expiry get 503 for about 200 ms after a member's start or pause.
+**Cost.** Tokens with an expiry get 503 for about 200 ms after a member's start, or a pause that costs it the quorum.
 
 **Tests.** `test_fast_clock_in_bare_majority_causes_no_final_refusal`, `ClusterClock.PauseIsNotAddedToLaterReadings`.

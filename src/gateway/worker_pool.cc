@@ -9,6 +9,25 @@ using namespace std::chrono_literals;
 
 constexpr auto kJobTimeout = 10s;
 constexpr auto kBackoffCheckInterval = 5ms;
+constexpr int64_t kMaxTimeUncertaintyMs = 5000;
+
+// The module has only the upper bound of the cluster time, by which a token to rotate may have expired too early.
+bool relies_on_uncertain_time(const pb::InvocationResult& result, const ReplicaClient& replica) {
+  return result.error().code() == ErrorCode::kFailedPrecondition && result.error().field().ends_with("ttl_seconds") &&
+         replica.get_cluster_time_ms() - replica.get_status().expiry_time_ms() > kMaxTimeUncertaintyMs;
+}
+
+pb::InvocationResult make_uncertain_time_refusal() {
+  pb::InvocationResult result;
+  result.set_verdict(pb::InvocationResult::CONFLICT);
+  pb::CommandError& error = *result.mutable_error();
+  error.set_code(get_name(ErrorCode::kUnavailable));
+  error.set_message(
+      "the members' clocks are unknown or disagree, and the token to rotate may have expired; retry, and correct any "
+      "clock that health reports as clock_skew");
+  error.set_retryable(true);
+  return result;
+}
 
 pb::InvocationResult make_sandbox_failure(const std::string& stage, const std::string& module_hash) {
   pb::InvocationResult result;
@@ -100,7 +119,9 @@ void WorkerPool::handle_result(Worker& worker, const pb::InvocationResult& resul
   worker.batch->has_trapped |= result.verdict() == pb::InvocationResult::FAULT;
   std::deque<Job>& jobs = worker.batch->jobs;
   if (!jobs.empty()) {  // Otherwise this answers the probe of handle_loss().
-    jobs.front().on_result(jobs.front().invocation, &result, worker.state);
+    std::optional<pb::InvocationResult> refusal;
+    if (relies_on_uncertain_time(result, replica_)) refusal = make_uncertain_time_refusal();
+    jobs.front().on_result(jobs.front().invocation, refusal ? &*refusal : &result, worker.state);
     jobs.pop_front();
   }
   if (jobs.empty()) release_worker(worker);

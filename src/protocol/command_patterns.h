@@ -20,6 +20,19 @@ inline bool may_contain_revocation(std::string_view body) {
   return may_contain_pattern(body, {"token.revoke\"", "token.rotate\"", "relay.remove\""});
 }
 
+// Whether `body` may give a token a TTL or an overlap. A valid token command has no inner brace.
+inline bool may_set_token_lifetime(std::string_view body) {
+  for (size_t start = 0, end = 0; start < body.size(); start = end + 1) {
+    end = std::min(body.find('}', start), body.size());
+    const std::string_view command = body.substr(start, end - start);
+    if (may_contain_pattern(command, {"token.create\"", "token.rotate\""}) &&
+        may_contain_pattern(command, {"\"ttl_seconds\"", "\"overlap_seconds\"", "\\u005f", "\\u005F"})) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Whether `body` may change which records depend on a daemon or a pool, or which pool has a name.
 inline bool may_change_dependencies(std::string_view body) {
   return may_contain_pattern(body, {"\"daemon:", "\"host:", "\"rack:", "\"pool:", "override.set\"", "pool.create\"",

@@ -5,6 +5,7 @@
 #include "base/encoding.h"
 #include "base/system_keys.h"
 #include "protocol/activation_description.h"
+#include "protocol/command_patterns.h"
 #include "replica/key_denial.h"
 
 namespace clustermap::replica {
@@ -75,9 +76,7 @@ Status check_remaining_quorum(const Context& context, const pb::Command& command
 
 // A timestamp is an upper bound, so a fast clock in a bare majority would extend the lifetime of a secret.
 std::optional<pb::CommandError> check_token_lifetime(const Context& context, const pb::Command& command) {
-  const auto has_field = [&](std::string_view name) { return command.body().find(name) != std::string::npos; };
-  if (command.kind() != pb::Command::MAP || !has_field(R"("token_sha256")") ||
-      (!has_field(R"("ttl_seconds")") && !has_field(R"("overlap_seconds")")) ||
+  if (command.kind() != pb::Command::MAP || !may_set_token_lifetime(command.body()) ||
       !context.clock.is_disputed(context.core.get_configuration())) {
     return std::nullopt;
   }

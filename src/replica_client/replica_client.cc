@@ -204,6 +204,11 @@ Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
 
 void ReplicaClient::handle_status(pb::ReplicaStatus& status) {
   if (state_.epoch > 0 && status.hash() == state_.hash) is_state_verified_ = true;
+  // The first status after a pause has no time. A pause invalidates neither the offset nor the lower bound.
+  if (status.expiry_time_ms() == 0 && status.quorum() && status_.quorum()) {
+    status.set_expiry_time_ms(status_.expiry_time_ms());
+    status.set_clock_offset_ms(status_.clock_offset_ms());
+  }
   status_ = std::move(status);
   if (status_.quorum()) last_disconnect_reason_.clear();
 }

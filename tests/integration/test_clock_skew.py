@@ -1,6 +1,7 @@
 """A member whose wall clock is wrong."""
 
 import hashlib
+import json
 import time
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from harness import wait_until
 from harness.cluster import REPOSITORY_DIRECTORY
 from harness.replica_connection import wait_for_warning
+from harness.reporting_fleet import pause_process
 from harness.upgrades import transfer_leadership
 
 SHIFT_LIBRARY = REPOSITORY_DIRECTORY / "build/release/test-bin/libshifted_clock.so"
@@ -74,3 +76,48 @@ def test_fast_clock_in_bare_majority_causes_no_final_refusal(create_cluster):
     assert correct.send_command(rotation).json["error"]["code"] == "unavailable"
     stopped.start()
     wait_until(lambda: correct.get("/v1/pools", token="valid").status == 200, "the accepted token")
+
+
+def test_short_pause_refuses_no_valid_token(create_cluster):
+    cluster = create_cluster(member_count=1)
+    [member] = cluster.members
+    fields = {"name": "valid", "role": "reader", "token_sha256": hashlib.sha256(b"valid").hexdigest()}
+    cluster.apply_command({"type": "token.create", "ttl_seconds": 3600} | fields)
+    wait_until(lambda: member.get("/v1/flags", token="valid").status == 200, "the accepted token")
+    for _ in range(3):
+        with pause_process(member, "replica"):
+            time.sleep(0.55)
+        for _ in range(5):
+            assert b"clocks" not in member.get("/v1/flags", token="valid").body
+
+
+@pytest.fixture
+def member_with_disputed_clock(create_cluster):
+    cluster = create_cluster(member_count=3)
+    token = {"type": "token.create", "role": "reader"}
+    cluster.apply_command(token | {"name": "permanent", "token_sha256": "1" * 64})
+    cluster.apply_command(token | {"name": "expiring", "token_sha256": "2" * 64, "ttl_seconds": 3600})
+    correct, skewed, stopped = cluster.members
+    stopped.terminate()
+    shift_clock(correct, 0)
+    shift_clock(skewed, 7200)
+    for member in (correct, skewed):
+        wait_for_warning(member, "clock_skew")
+    wait_until(lambda: correct.get("/readyz").status == 200, "quorum")
+    return correct
+
+
+def test_disputed_clock_refuses_exactly_the_lifetimes_of_tokens(member_with_disputed_clock):
+    member = member_with_disputed_clock
+    rotation = {"type": "token.rotate", "name": "permanent", "token_sha256": "3" * 64}
+    fence = {"type": "blocklist.add", "address": "192.0.2.1", "ttl_seconds": 60}
+    batch = {"type": "batch", "commands": [rotation, fence]}
+    wait_until(lambda: member.send_command(batch, request_id="batch").status == 200, "the applied batch", 10)
+
+    escaped_body = json.dumps(rotation | {"token_sha256": "4" * 64, "overlap_seconds": 3}).replace("_", r"\u005f")
+    assert member.send_command(escaped_body.encode()).status == 503
+
+
+def test_disputed_clock_rejects_no_rotation_of_a_valid_token(member_with_disputed_clock):
+    rotation = {"type": "token.rotate", "name": "expiring", "token_sha256": "3" * 64}
+    assert member_with_disputed_clock.send_command(rotation).status == 503

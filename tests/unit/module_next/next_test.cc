@@ -1,4 +1,5 @@
 // `map` runs the current module natively, and SandboxedMap runs the next one.
+#include "map/record_codec.h"
 #include "module_support/sandboxed_map.h"
 #include "unit/module/fixture.h"
 
@@ -39,6 +40,10 @@ TEST_F(NextModuleTest, CurrentVersionReadsARecordWithAnUnknownField) {
   const auto result = next.apply_command(make_command(R"({"type": "test.next_only"})"));
   ASSERT_EQ(result.writes_size(), 1);
   EXPECT_THAT(result.writes(0).value(), testing::HasSubstr("a field of the next version"));
+  // A new field of records.fbs must not take the slot of the unknown one.
+  const auto entry = map::unpack_record(*map::decode_record<fb::BlocklistEntry>(result.writes(0).value()));
+  const fb::BlocklistEntryT expected{.version = entry.version, .client = "test.next_only", .instance_id = "1"};
+  EXPECT_EQ(map::encode_record(entry), map::encode_record(expected));
   map = next.map;
   EXPECT_EQ(list_field("/v1/blocklist", "client"), json::array({"test.next_only"}));
 }
