@@ -232,12 +232,13 @@ class Client(Record):
 
 @dataclass(frozen=True)
 class BlocklistEntry(Record):
-    """`expires_at_ms` is 0 if the entry has no expiry."""
+    """`expires_at_ms` is 0 if the entry has no expiry. `ttl_seconds` is 0 also if it is unknown."""
 
     address: _OptionalString
     client: _OptionalString
     instance_id: _OptionalString
     expires_at_ms: _Int64
+    ttl_seconds: _UInt32 = 0
 
 
 RecordType = TypeVar("RecordType", bound=Record)
