@@ -1,7 +1,6 @@
 """Restores on a full disk, and from the files of a release that did not identify its histories."""
 
 import os
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -55,7 +54,6 @@ def test_restore_that_cannot_write_the_progress_file_keeps_the_previous_store(cr
     assert list_daemon_ids(cluster.start()) == [1]
 
 
-@pytest.mark.skipif(shutil.which("strace") is None, reason="needs strace")
 @pytest.mark.parametrize("fault", ["signal=TERM", "signal=KILL", "error=ENOSPC"])
 def test_restore_with_a_fault_between_its_renames_can_be_repeated(create_cluster, fault):
     cluster = create_cluster(member_count=1)
