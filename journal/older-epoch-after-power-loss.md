@@ -1,6 +1,6 @@
 # A relay offered an older epoch after a power loss
 
-Status: fixed, except where no fix is possible. Admitted by the model that let relays get an epoch
+Status: fixed, except on a slow disk and where no fix is possible. Admitted by the model that let relays get an epoch
 [when it is chosen](commit-latency.md).
 
 ## Symptom
@@ -22,13 +22,17 @@ Each seal is synced at once, and the relays wait for that, unless this seal or t
 member has every epoch that it published, and still serves it without quorum.
 
 A member that publishes ahead of a slow store has a thread write that epoch to `published.bin`, beside `config.toml`. If its
-store lacks the epoch after a restart, its relays refuse subscribers without a map until it has caught up. Refusing them
-after every power loss would have ended stale service where nothing was lost.
+store lacks the epoch after a restart, its relays refuse subscribers without a map until it has caught up, for at most 10 s.
+That covers the restart of a majority, and lets other members serve them first.
+
+The refusal first had no limit. A model that tested it showed that such a member then served no new subscriber during a whole
+outage, although the brief promises stale service. So the older epoch is served after 10 s, marked stale. Writing the deltas to
+the second disk could keep both promises; that was not attempted.
 
 ## Cost
 
-The sync is in each epoch's delivery again, and no longer shares that of the next command. A disk that turns slow delays its
-subscribers once, by up to 30 ms.
+The sync is in each epoch's delivery again, and no longer shares that of the next command. The first slow sync after a fast
+one delays the member's subscribers by up to 30 ms.
 
 ## What cannot be fixed
 
@@ -46,4 +50,5 @@ Only the subscriber's own state can order its two runs: a `cache_directory`. Wit
 
 `APowerLossKeepsTheEpochOfEachMembersRelays` and `ADiskThatIsKnownToBeSlowCostsNoCrossing` in
 `tests/simulation/scenarios/commit_test.cc`. `test_relay_offers_no_older_epoch_after_a_power_loss` passes with a stalled data
-disk, and is an expected failure for the second row.
+disk, and is an expected failure for the second row. `test_member_that_lost_a_published_epoch_serves_it_without_quorum` fails
+without stale service, and is an expected failure for the older epoch.

@@ -175,8 +175,8 @@ def test_metrics_are_served_while_the_instance_table_waits_for_the_disk(create_c
         member.kill()
 
 
-@pytest.mark.parametrize("has_data_disk", [True, pytest.param(False, marks=NO_WRITABLE_DISK)])
-def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_disk, has_data_disk):
+def lose_published_epoch(create_cluster, mount_disk, has_data_disk):
+    """Returns the cluster, an epoch that its only running member has published and lost, and a new subscriber."""
     cluster = create_cluster(member_count=3, start=False)
     member = cluster.members[2]
     disk = mount_disk(member.data_directory if has_data_disk else member.directory)
@@ -193,9 +193,23 @@ def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_di
         wait_until(lambda: int.from_bytes((member.directory / "published.bin").read_bytes()) >= epoch, "its record")
     cut_power(cluster.members, [disk])
     member.start()
-    with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
+    return cluster, epoch, Subscriber(cluster.client_config_file, credentials, addresses=addresses)
+
+
+@pytest.mark.parametrize("has_data_disk", [True, pytest.param(False, marks=NO_WRITABLE_DISK)])
+def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_disk, has_data_disk):
+    cluster, epoch, subscriber = lose_published_epoch(create_cluster, mount_disk, has_data_disk)
+    with subscriber:
         wait_until(lambda: subscriber.receive_update(0.1) or "has lost epoch" in str(subscriber.last_error), "a result")
         first_epoch = subscriber.state.epoch
         check_promise(first_epoch == 0 or first_epoch >= epoch, f"epoch {first_epoch} follows epoch {epoch}")
         cluster.start()
         subscriber.wait_for_epoch(epoch)
+
+
+@mark_known_issue("stale service without quorum takes precedence over an epoch that a slow disk has lost")
+def test_member_that_lost_a_published_epoch_serves_it_without_quorum(create_cluster, mount_disk):
+    _, epoch, subscriber = lose_published_epoch(create_cluster, mount_disk, has_data_disk=True)
+    with subscriber:
+        wait_until(lambda: subscriber.receive_update(0.1), "a stale map", timeout_s=30)
+        check_promise(subscriber.state.epoch >= epoch, f"epoch {subscriber.state.epoch} follows epoch {epoch}")

@@ -8,6 +8,9 @@
 namespace clustermap::replica {
 namespace {
 
+// Restarted members normally have a quorum by then. A longer refusal would end stale service in an outage.
+constexpr std::chrono::seconds kRefusalTimeout{10};
+
 EpochNumber read_epoch(const std::filesystem::path& path) try {
   const std::string bytes = os::read_file(path);
   return bytes.size() == store::kNumberBytes ? store::decode_number(bytes) : 0;
@@ -33,6 +36,7 @@ std::string write_epoch(const std::filesystem::path& path, EpochNumber epoch) tr
 PublishedEpochFile::PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, const Node& node)
     : path_(config.file.parent_path() / "published.bin"),
       node_(node),
+      refusal_deadline_(net::Clock::now() + kRefusalTimeout),
       epoch_(read_epoch(path_)),
       writer_thread_(loop) {}
 
@@ -52,6 +56,7 @@ void PublishedEpochFile::record_epoch() {
 }
 
 EpochNumber PublishedEpochFile::get_lost_epoch() const {
+  if (net::Clock::now() >= refusal_deadline_) return 0;
   return epoch_ > node_.get_published_state(Stage::kChosen).epoch ? epoch_ : EpochNumber{};
 }
 
