@@ -21,6 +21,8 @@ Acceptor::Acceptor(const StartOptions& options, StoredState stored)
                                          log_.get_last_index()));
   }
   state_.mutable_mark()->set_member_id(options.member_id);
+  // Release 0.4 finishes a recovery without clearing the field.
+  state_.set_has_only_fetched_entries(!is_intact() && (has_only_fetched_entries() || log_.get_last_index() == 0));
   durable_ = summarize_state();
   if (options.disk_verdict == DiskVerdict::kCurrent) return;
   if (options.disk_verdict == DiskVerdict::kBehind) state_.set_lost_data(true);
@@ -192,6 +194,7 @@ void Acceptor::finish_recovery() {
   if (is_intact()) return;
   state_.set_intact(true);
   state_.set_lost_data(false);
+  state_.clear_has_only_fetched_entries();
   schedule_write();
 }
 

@@ -33,6 +33,8 @@ class Acceptor {
   bool is_intact() const { return state_.intact(); }
   // A mark shows that the disk lacks synced writes of the current history, and recovery has not finished.
   bool has_lost_data() const { return state_.lost_data(); }
+  // The log is a copy of the peers' logs, and no vote relies on this store.
+  bool has_only_fetched_entries() const { return state_.has_only_fetched_entries(); }
   // A restore wrote this disk, nothing shows that the disk is outdated or a copy, and the log has not grown since.
   bool is_founder() const { return state_.restored_index() > 0 && state_.restored_index() == log_.get_last_index(); }
   // The highest known mark of this member or a peer.

@@ -8,6 +8,8 @@ namespace {
 // A saturated link pauses for longer than the election timeout, and each repeated Fetch would add a window to its
 // queue.
 constexpr Duration kPartialReplyTimeout = std::chrono::seconds(3);
+// The preferred history may itself be abandoned.
+constexpr Duration kPreferredHistoryTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -23,6 +25,7 @@ void LogFetcher::request_segment() {
       source_id_ = peer_id;
     }
   }
+  if (best_position.ballot() < min_ballot_ && context_.now < kPreferredHistoryTimeout) source_id_ = 0;
   if (source_id_ == 0) return;
   request_time_ = context_.now;
   is_window_expected_ = true;

@@ -77,6 +77,11 @@ class Node {
   const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
     return (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_).get_state();
   }
+  // These have the contracts of the paxos::Core methods of the same names.
+  std::optional<paxos::Ballot> get_superseding_ballot() const {
+    return std::max(core_->get_superseding_ballot(), snapshots_.get_superseding_ballot());
+  }
+  void prefer_history(paxos::Ballot min_ballot) { core_->prefer_history(min_ballot); }
   // See store::Retention. It expires unless it is repeated.
   void set_oldest_needed_epoch(EpochNumber epoch);
   const store::StateStore& get_store() const { return store_; }

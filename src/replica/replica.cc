@@ -18,6 +18,7 @@ int run_replica(const NodeConfig& config, const std::string& offered_module_hash
   Segment::enable_background_population();
   const store::DataDirectory directory = get_data_directory(config);
   std::random_device random;
+  paxos::Ballot superseding_ballot = 0;
   while (true) {
     const auto recorded_members = read_recorded_members(config);
     // A cluster that has lost all its disks must not start again at epoch 1.
@@ -29,7 +30,11 @@ int run_replica(const NodeConfig& config, const std::string& offered_module_hash
                         .bootstrap_writes = may_bootstrap ? bootstrap_writes : pb::WriteSet(),
                         .settings = parse_settings(config)};
     try {
-      if (Server(config, std::move(options)).run_event_loop() == Server::Exit::kTerminated) return 0;
+      if (Server(config, std::move(options)).run_event_loop(superseding_ballot) == Server::Exit::kTerminated) return 0;
+    } catch (const SupersededHistoryError& error) {
+      superseding_ballot = error.superseding_ballot;
+      spdlog::warn("history_superseded archive={}", directory.archive_store("before-restore").string());
+      continue;
     } catch (const store::CorruptionError& error) {
       spdlog::error("store_corrupt error={}", error.what());
       directory.archive_store();

@@ -62,6 +62,7 @@ void SnapshotExchange::send_chunk(MemberId receiver_id, const pb::TransferReques
   pb::PeerMessage message;
   if (chunk) {
     if (chunk->has_state()) upload.snapshot_history_bytes = count_history_bytes();
+    if (has_state()) chunk->set_restored_pool_id(store_.get_state().restored_pool_id());
     upload.splitter.split_chunk(request, *chunk);
     *message.mutable_transfer_chunk() = std::move(*chunk);
   } else {
@@ -116,6 +117,9 @@ void SnapshotExchange::start_download(MemberId sender_id) {
     const std::string_view module = store_.get_installed_reader().find_record(kModuleCodeKey).value_or("");
     download_ = {{store_.get_state(), random_() / 2 + 1, module}, sender_id, context_.now};
   }
+  // The current sender may have missed a restore.
+  if (!has_state() && get_last_ballot(sender_id) > get_last_ballot(download_->sender_id))
+    download_->sender_id = sender_id;
   download_->next_sender_id = sender_id;
   download_->activity_time = context_.now;
   backfill_.cancel_request();
@@ -135,6 +139,12 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
   download_->timer.record_chunk(context_.now, chunk.ByteSizeLong());
   download_->activity_time = context_.now;
   if (!is_complete) return std::nullopt;
+  // Without a state, the request has no chain hash by which the sender could detect another history.
+  if (!has_state() && chunk.has_restored_pool_id() && !store_.try_record_import_origin(chunk.restored_pool_id())) {
+    superseding_ballot_ = get_last_ballot(download_->sender_id);
+    download_.reset();
+    return std::nullopt;
+  }
   store::History& history = store_.get_history();
   auto completion =
       download_->receiver.add_chunk(std::move(chunk), std::bind_front(&store::History::import_row, &history),

@@ -14,7 +14,8 @@ class SnapshotExchange {
   SnapshotExchange(const Context& context, store::StateStore& store, uint64_t random_seed)
       : context_(context), store_(store), random_(random_seed), backfill_(context, store.get_history(), random_()) {}
 
-  // During a download, changes to `sender_id` only if the current sender is silent.
+  // During a download, changes to `sender_id` only if the current sender is silent, or if the store is empty and
+  // `sender_id` has a later ballot.
   void start_download(MemberId sender_id);
   void handle_request(MemberId receiver_id, pb::TransferRequest request);
   void handle_keepalive(MemberId receiver_id);
@@ -30,6 +31,8 @@ class SnapshotExchange {
   Result<pb::TransferChunk> finish_chunk(store::TransferSender& sender, const pb::TransferRequest& request) const;
   // The receivers of this member's snapshots will need the log after this index.
   paxos::LogIndex get_releasable_index() const;
+  // As paxos::Core::get_superseding_ballot(), for a sender of another history than the rows that were downloaded.
+  std::optional<paxos::Ballot> get_superseding_ballot() const { return superseding_ballot_; }
   bool is_receiving() const { return download_.has_value(); }
   // Whether a gap of the history has shrunk since the last call, so that the store's state must be written.
   bool take_state_change() { return std::exchange(is_state_changed_, false); }
@@ -53,6 +56,8 @@ class SnapshotExchange {
     ChunkAssembler assembler{};
   };
 
+  bool has_state() const { return store_.get_state().applied_index() > 0; }
+  paxos::Ballot get_last_ballot(MemberId peer_id) const { return context_.core.get_peer_status(peer_id).last_ballot; }
   // Returns `preferred_id` unless it has refused recently, and otherwise the most advanced peer that has not, or 0.
   MemberId select_sender(MemberId preferred_id) const;
   void send_chunk(MemberId receiver_id, const pb::TransferRequest& request);
@@ -68,6 +73,7 @@ class SnapshotExchange {
   std::map<MemberId, Duration> refusal_times_;
   HistoryBackfill backfill_;  // Runs only between downloads.
   bool is_state_changed_ = false;
+  std::optional<paxos::Ballot> superseding_ballot_;
 };
 
 }  // namespace clustermap::replica

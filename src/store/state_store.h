@@ -21,6 +21,10 @@ class StateStore {
   explicit StateStore(WriteBuffer& buffer);
   StateStore(const StateStore&) = delete;
 
+  // Call before importing rows into a store without a state. Returns false if it already has rows from a sender with
+  // another `restored_pool_id`, which is of another history.
+  bool try_record_import_origin(uint32_t restored_pool_id);
+
   const pb::ReplicatedState& get_state() const { return state_; }
   pb::ReplicatedState& get_mutable_state() { return state_; }
   const History& get_history() const { return history_; }
@@ -53,6 +57,7 @@ class StateStore {
   void clear_unsealed_writes();
 
   WriteBuffer& buffer_;
+  std::optional<std::string> import_origin_;
   pb::ReplicatedState state_;
   History history_;
   EpochState sealed_;

@@ -40,7 +40,8 @@ Server::Server(const NodeConfig& config, NodeOptions options)
           [this] { publish_status_if_reconfigured(); }),
       listener_(loop_, tls_context_, config, check_peer_, std::bind_front(&Server::adopt_channel, this)) {}
 
-Server::Exit Server::run_event_loop() {
+Server::Exit Server::run_event_loop(paxos::Ballot superseding_ballot) {
+  node_.prefer_history(superseding_ballot);
   spdlog::info("replica_started epoch={} applied_index={} suspect={}", node_.get_published_state().epoch,
                node_.get_store().get_state().applied_index(), node_.is_suspect());
   for (const int signal_number : {SIGTERM, SIGINT}) loop_.handle_signal(signal_number, [this] { begin_shutdown(); });
@@ -143,6 +144,7 @@ void Server::schedule_flush() {
 
 void Server::flush_node() {
   is_flush_scheduled_ = false;
+  if (const auto ballot = node_.get_superseding_ballot()) throw SupersededHistoryError(*ballot);
   const auto elapsed_time = std::chrono::duration_cast<Duration>(net::Clock::now() - node_time_);
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);

@@ -11,6 +11,13 @@
 
 namespace clustermap::replica {
 
+// The store was empty, and has since been filled from a history that the member must not join.
+struct SupersededHistoryError : std::exception {
+  explicit SupersededHistoryError(paxos::Ballot ballot) : superseding_ballot(ballot) {}
+
+  paxos::Ballot superseding_ballot;
+};
+
 // Connects a Node to the disk, the worker, the peers, the roles and the clock.
 class Server final : private Host {
  public:
@@ -21,7 +28,8 @@ class Server final : private Host {
 
   // The constructor and run_event_loop() throw store::CorruptionError if they find the store damaged.
   Server(const NodeConfig& config, NodeOptions options);
-  Exit run_event_loop();
+  // Also throws SupersededHistoryError, whose ballot is the `superseding_ballot` for the next Server.
+  Exit run_event_loop(paxos::Ballot superseding_ballot);
 
  private:
   int64_t get_unix_time_ms() override { return net::get_unix_time_ms(); }
