@@ -36,6 +36,7 @@ TEST(ChunkTimerTest, LatencyDoesNotShrinkChunks) {
 TEST(ChunkTimerTest, LowBandwidthShrinksChunks) {
   for (const int64_t bytes_per_second : {12'500, 125'000}) {
     EXPECT_LE(measure_chunk_bytes(1ms, bytes_per_second), bytes_per_second * 6 / 10) << bytes_per_second;
+    EXPECT_GE(measure_chunk_bytes(1ms, bytes_per_second), bytes_per_second / 4) << bytes_per_second;
   }
 }
 
