@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <list>
 #include <nlohmann/json.hpp>
 
@@ -25,6 +26,7 @@ constexpr Backoff kRestartBackoff{20ms, 2s};
 constexpr auto kStableRunTime = 10s;
 constexpr auto kShutdownTimeout = 5s;
 constexpr auto kRequiredPathInterval = 500ms;
+constexpr auto kCountsWriteTimeout = 500ms;
 constexpr int kInitialMissedHeartbeatLimit = 30;
 
 std::string describe_exit(int wait_status) {
@@ -120,8 +122,15 @@ class Supervisor {
     write_restart_counts();
   }
 
-  void write_restart_counts() const try {
-    if (!restart_counts_file_.empty()) os::write_file(restart_counts_file_, nlohmann::json(restart_counts_).dump());
+  // The write precedes the restart unless the disk stalls, which must not stop the supervision.
+  void write_restart_counts() try {
+    if (restart_counts_file_.empty()) return;
+    if (counts_write_.valid() && counts_write_.wait_for(0s) != std::future_status::ready)
+      return counts_timer_.start_once(kCountsWriteTimeout, [this] { write_restart_counts(); });
+    counts_write_ = std::async(
+        std::launch::async,
+        [file = restart_counts_file_, text = nlohmann::json(restart_counts_).dump()] { os::write_file(file, text); });
+    if (counts_write_.wait_for(kCountsWriteTimeout) == std::future_status::ready) counts_write_.get();
   } catch (const std::system_error& error) {
     // A full disk must not end the roles that can still serve.
     spdlog::warn("restart_counts_not_written error={}", error.what());
@@ -149,6 +158,8 @@ class Supervisor {
   net::Timer readiness_timer_{loop_};
   net::Timer start_timer_{loop_};
   net::Timer heartbeat_timer_{loop_};
+  net::Timer counts_timer_{loop_};
+  std::future<void> counts_write_;
   std::list<Child> children_;
   std::map<std::string, uint64_t> restart_counts_;
 };

@@ -4,6 +4,7 @@ import signal
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.power_loss import mount_loop_disk, requires_root
 
 
 def test_each_role_restarts_alone(create_cluster):
@@ -64,3 +65,19 @@ def test_hung_roles_are_restarted_and_a_hung_canary_is_reported(create_cluster):
     assert wait_until(list_stale_member_ids, "the warning relay_stale") == [stale_member.id]
     ctl.run_command("member wait --wait-timeout 120")
     assert list(map(list_restarted_roles, [observer, stale_member, hung_member])) == [set(), {"canary"}, set(roles)]
+
+
+@requires_root
+def test_role_restarts_while_the_disk_stalls(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1, start=False, settings={"relay": {"process_count": 1}})
+    (member,) = cluster.members
+    with mount_loop_disk(member.directory, tmp_path / "disk.img") as disk:
+        cluster.start()
+        disk.stall_writes()
+        for _ in range(2):
+            process_id = member.find_process_ids("relay")[0]
+            os.kill(process_id, signal.SIGKILL)
+            wait_until(lambda: set(member.find_process_ids("relay")) - {process_id}, "the relay's restart")
+        disk.resume_writes()
+        wait_until(lambda: member.get_status()["restart_counts"]["relay"] == 2, "the restart count")
+        member.kill()
