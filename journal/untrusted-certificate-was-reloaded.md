@@ -11,6 +11,6 @@ the peers' connections stayed open.
 keeps the previous one and shows `certificate_reload_failed`. A start does not verify it, since a wrong clock must not
 prevent one, and the peers then report the member.
 
-**Cost.** A node with a very wrong clock defers a renewal. The certificate's host is not checked.
+**Cost.** A node with a very wrong clock defers a renewal.
 
 **Test.** `test_certificate_reload.py`: `test_member_keeps_its_certificate_if_its_ca_did_not_issue_the_new_one`.

@@ -140,6 +140,7 @@ NodeConfig load_node_config(const std::filesystem::path& file) {
   config.tls = {source.get_path("ca_file"), source.get_path("identity_file")};
   // Peers take a member's id from its certificate.
   if (config.member_id != 0) config.tls.required_name = make_member_name(config.member_id);
+  config.tls.host = (config.member_id != 0 ? config.members.at(config.member_id) : config.listen).host;
   config.data_directory = config.file.parent_path() / "data";
   config.module_directory = config.data_directory / "modules";
   config.run_directory = config.file.parent_path() / "run";

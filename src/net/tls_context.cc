@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
 
 #include "base/revocation.h"
@@ -46,6 +47,13 @@ void check_loaded(int result, std::string_view item, const std::filesystem::path
   throw std::runtime_error(fmt::format("cannot load the {} from {}: {}", item, file.string(), reason));
 }
 
+void check_certificate_name(X509* certificate, const std::string& expected_name, const std::filesystem::path& file) {
+  const std::string name = get_identity(certificate).name;
+  if (expected_name.empty() || name == expected_name) return;
+  throw std::runtime_error(
+      fmt::format("the certificate in {} has the name {:?}, expected {:?}", file.string(), name, expected_name));
+}
+
 std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mode) {
   const os::ForkBlocker fork_blocker;
   std::shared_ptr<SSL_CTX> context(check_allocation(SSL_CTX_new(TLS_method())), os::kForkSafeDeleter<SSL_CTX_free>);
@@ -73,11 +81,7 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
   if (const auto& file = files.identity_file; !file.empty()) {
     check_loaded(SSL_CTX_use_certificate_chain_file(handle, file.c_str()), "certificate", file);
     check_loaded(SSL_CTX_use_PrivateKey_file(handle, file.c_str(), SSL_FILETYPE_PEM), "private key", file);
-    const std::string name = get_identity(SSL_CTX_get0_certificate(handle)).name;
-    if (!files.required_name.empty() && name != files.required_name) {
-      throw std::runtime_error(fmt::format("the certificate in {} has the name {:?}, expected {:?}", file.string(),
-                                           name, files.required_name));
-    }
+    check_certificate_name(SSL_CTX_get0_certificate(handle), files.required_name, file);
   }
   return context;
 }
@@ -98,6 +102,39 @@ void verify_own_certificate(SSL_CTX* context, const TlsFiles& files) {
   throw std::runtime_error(fmt::format("the certificate in {} does not verify against {}: {}",
                                        files.identity_file.string(), files.ca_file.string(),
                                        X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+}
+
+std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> read_alternative_names(const X509* certificate) {
+  return {static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)),
+          GENERAL_NAMES_free};
+}
+
+bool have_common_host(const X509* first, const X509* second) {
+  const auto first_names = read_alternative_names(first);
+  const auto second_names = read_alternative_names(second);
+  for (int first_index = 0; first_index < sk_GENERAL_NAME_num(first_names.get()); ++first_index) {
+    GENERAL_NAME* name = sk_GENERAL_NAME_value(first_names.get(), first_index);
+    for (int second_index = 0; second_index < sk_GENERAL_NAME_num(second_names.get()); ++second_index) {
+      if (GENERAL_NAME_cmp(name, sk_GENERAL_NAME_value(second_names.get(), second_index)) == 0) return true;
+    }
+  }
+  return false;
+}
+
+// A relay's configuration has no name, and may have no host, so this compares with the previous certificate.
+void check_same_node(X509* certificate, X509* previous, const TlsFiles& files) {
+  const os::ForkBlocker fork_blocker;
+  if (files.identity_file.empty()) return;
+  check_certificate_name(certificate, get_identity(previous).name, files.identity_file);
+  if (files.host.empty() || have_common_host(certificate, previous) ||
+      X509_check_ip_asc(certificate, files.host.c_str(), 0) == 1 ||
+      X509_check_host(certificate, files.host.data(), files.host.size(), 0, nullptr) == 1) {
+    return;
+  }
+  ERR_clear_error();
+  throw std::runtime_error(
+      fmt::format("the certificate in {} is for another host than the previous one; if the node has moved, restart it",
+                  files.identity_file.string()));
 }
 
 }  // namespace
@@ -121,6 +158,7 @@ void TlsContext::reload_files() {
     if (std::string contents = read_contents(files_); contents != loaded_contents_) {
       std::shared_ptr<SSL_CTX> context = load_context(files_, mode_);
       verify_own_certificate(context.get(), files_);
+      check_same_node(SSL_CTX_get0_certificate(context.get()), SSL_CTX_get0_certificate(context_.get()), files_);
       context_ = std::move(context);
       own_identity_ = get_identity(SSL_CTX_get0_certificate(context_.get()));
       loaded_contents_ = std::move(contents);

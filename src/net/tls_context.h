@@ -17,6 +17,7 @@ struct TlsFiles {
   std::filesystem::path ca_file;        // One CA certificate, or two during a rotation.
   std::filesystem::path identity_file;  // Certificate and private key in one PEM file; empty for none.
   std::string required_name{};          // Unless empty, a certificate with another common name does not load.
+  std::string host{};                   // Unless empty, a reload needs this host or one of the previous certificate.
 };
 
 // A TLS 1.3 context that trusts only `ca_file` and reloads its files when they change. Not thread-safe.

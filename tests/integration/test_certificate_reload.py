@@ -66,3 +66,42 @@ def test_member_keeps_its_certificate_if_its_ca_did_not_issue_the_new_one(create
     assert "does not verify against" in message
     for port in ports:
         assert ssl.get_server_certificate(("127.0.0.1", port)) in identity
+
+
+def test_member_keeps_its_certificate_if_the_new_one_is_for_another_host(create_cluster):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    inventory_file = cluster.directory / "nodes.toml"
+    inventory = inventory_file.read_text()
+
+    def issue_certificate(host):
+        inventory_file.write_text(inventory.replace("127.0.0.1", host))
+        cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", "member-1")
+        return (member.directory / "identity.pem").read_text()
+
+    def is_presented(identity):
+        ports = (member.port, member.https_port, member.subscriber_port)
+        return all(ssl.get_server_certificate(("127.0.0.1", port)) in identity for port in ports)
+
+    identity = issue_certificate("127.0.0.1")
+    wait_until(lambda: is_presented(identity), "the renewal")
+    other_identity = issue_certificate("other.example")
+    (message,) = wait_until(lambda: list_reload_messages(member), "the warning")
+    assert "another host" in message and is_presented(identity)
+
+    member.terminate()
+    member.start()
+    wait_until(lambda: is_presented(other_identity), "the start of each role")
+    identity = issue_certificate("127.0.0.1")
+    wait_until(lambda: is_presented(identity), "the return to the configured host")
+
+
+def test_relay_keeps_its_certificate_if_the_new_one_is_another_relays(create_cluster):
+    cluster = create_cluster(member_count=1)
+    relay = cluster.add_relay("edge")
+    relay.write_settings({"relay": {"process_count": 1}})
+    relay.start()
+    certificate = wait_until(lambda: ssl.get_server_certificate(("127.0.0.1", relay.port)), "the start of the relay")
+    (cluster.create_relay("other").directory / "identity.pem").replace(relay.directory / "identity.pem")
+    wait_until(lambda: list_reload_messages(cluster.members[0]), "the warning")
+    assert ssl.get_server_certificate(("127.0.0.1", relay.port)) == certificate
