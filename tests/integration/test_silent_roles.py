@@ -79,6 +79,24 @@ def test_feature_check_waits_for_a_silent_relay_process_until_its_subscribers_ha
         wait_until(lambda: require_feature() == "applied", "the requirement")
 
 
+def test_feature_check_waits_for_a_member_that_only_the_leader_reaches(create_cluster):
+    cluster = create_cluster(member_count=3)
+    leader = cluster.wait_for_leader()
+    observer, member = (follower for follower in cluster.members if follower is not leader)
+
+    def get_member_status():
+        return next(entry for entry in observer.get_status()["members"] if entry["id"] == member.id)
+
+    with contextlib.closing(send_hello(cluster, member.subscriber_port, grant_client(cluster, "vm"), features=0)):
+        wait_until(lambda: leader.get("/v1/sessions?client=vm").json["items"], "the session")
+        key_sha256 = wait_until(lambda: get_member_status()["key_sha256"], "the member's key")
+        (observer.directory / "denied_keys.txt").write_text(key_sha256 + "\n")
+        wait_until(lambda: not get_member_status()["reachable"], "the end of the followers' connections")
+        # Each check takes 3 s, so these outlast the wait for a member that has failed.
+        for _ in range(4):
+            assert observer.send_command({"type": "feature.require", "feature": "acting_sets"}).status == 503
+
+
 def test_finalization_after_a_gateways_restart_is_refused_for_an_outdated_relay(create_cluster):
     cluster = create_cluster(member_count=1)
     member, relay = cluster.members[0], cluster.add_relay("edge")
