@@ -10,4 +10,7 @@ their open files, and the next full restart ended in `data_lost`.
 **Fix.** It skips a running member, and starts none whose rename failed. Stopping each member first was no fix: that would
 discard a majority's new stores.
 
+A model testing that fix repeated the step while the members were stopped, which again renamed their new stores. The step
+now also leaves a marker file on each member, whose name identifies the restored store.
+
 **Test.** `test_backup_from_before_a_member_replacement_is_restored` in `tests/integration/test_runbooks.py`.

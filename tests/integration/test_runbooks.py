@@ -247,7 +247,8 @@ def test_backup_from_before_a_member_replacement_is_restored(site):
     site.run_runbook("backup-and-restore", slice(1, None), **variables)
     assert site.list_values("member", "id") == [1, 3, 4, 5, 6]
     assert (site.list_values("pool", "name"), site.list_values("flag", "flag")) == (["volumes", "later"], [])
-    # An operator repeats step 3 after an interruption.
+    # An operator repeats step 3 after an interruption, while one member is stopped.
+    site.run_script(f"ssh {site.hosts[4]} systemctl stop clustermap-member")
     renamed_stores = set(site.directory.glob("hosts/*/member/data/before-restore-*"))
     site.run_runbook("backup-and-restore", slice(2, 3), **variables)
     assert renamed_stores and set(site.directory.glob("hosts/*/member/data/before-restore-*")) == renamed_stores
