@@ -12,18 +12,17 @@ does a retry or a cancellation. Its own files would not suffice, because its who
 answer is `unknown`.
 
 **Cost.** These commands take one more round trip and a file's sync, and get no acknowledgement while a majority cannot
-write those files. A member does not wait for its own
-removal. A read can show the result earlier.
+write those files. A read can show the result earlier.
 
 **Members of 0.4** confirm nothing, and at first counted at once. One now counts when it still sends its status 600 ms
 after it reported the revocation's epoch, which is three of its write intervals. Revocations take that much longer until a
 majority is upgraded. Such a member reports a failed or slow write in no message, so the only stricter rule would
 acknowledge no revocation during that time.
 
-**A member's own removal** is still exempt, because its peers close its connections before they can confirm. Accepting it
-as a peer for 1 s more closed that gap, but `test_removed_member_is_disconnected_and_refused` then failed once. Its log
-shows an open connection that outlived the refusal of new ones, over which later epochs can arrive. A fix should let only
-the confirmations pass in that second. The expected failure is in `test_revocation.py`.
+**A member's own removal** was at first exempt, because its peers close its connections before they can confirm. Accepting
+it as a peer for 1 s more failed: later epochs could reach it. The peers now put their recorded index into their refusal of
+its handshake, which it repeats every 100 ms while an answer waits. A peer of 0.4 counts once it has refused for 600 ms. The
+test is `test_member_acknowledges_its_own_removal_only_after_the_recording` in `test_revocation.py`.
 
 **Retries without quorum** got 504 for a while, because the member could not ask its peers. That broke the promise that a
 retry gets its recorded result on any member, so it is reverted. Such an answer does not prove the recording.

@@ -278,19 +278,22 @@ def test_denial_of_the_leaders_key_moves_the_leadership(cluster):
     cluster.wait_for_leader()
 
 
-class UnrecordedRemoval(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=UnrecordedRemoval, reason="a member does not wait for its own removal")
 def test_member_acknowledges_its_own_removal_only_after_the_recording(cluster):
     leader = cluster.wait_for_leader()
     removed, follower = (member for member in cluster.members if member is not leader)
     cluster.wait_for_convergence()
     for member in (leader, follower):
         (member.directory / "revocations.bin").mkdir()
-    if removed.send_request("DELETE", f"/v1/members/{removed.id}").json["status"] == "applied":
-        raise UnrecordedRemoval("no remaining member has written revocations.bin")
+    assert removed.send_request("DELETE", f"/v1/members/{removed.id}").json["status"] == "unknown"
+
+
+@pytest.mark.parametrize("removes_leader", [False, True])
+def test_member_acknowledges_its_own_recorded_removal(cluster, removes_leader):
+    leader = cluster.wait_for_leader()
+    removed = next(member for member in cluster.members if (member is leader) == removes_leader)
+    Clustermapctl(cluster).run_command(f"member remove {removed.id} --yes --member {removed.address}")
+    files = [member.directory / "revocations.bin" for member in cluster.members]
+    assert sum(f"member-{removed.id}".encode() in file.read_bytes() for file in files if file.exists()) >= 2
 
 
 def test_revocations_survive_the_restore_of_an_older_backup(cluster):

@@ -28,6 +28,11 @@ void PeerNetwork::connect_to_peers(const std::vector<pb::PaxosMember>& peers) {
   }
 }
 
+void PeerNetwork::shorten_retry_delay(MemberId peer_id) {
+  Peer& peer = peers_[peer_id];
+  peer.next_connect_time = std::min(peer.next_connect_time, net::Clock::now() + kReconnectDelay);
+}
+
 void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoint) {
   Peer& peer = peers_[peer_id];
   peer.outbound = net::connect_tls(loop_, tls_context_, endpoint);
@@ -117,6 +122,7 @@ void PeerNetwork::handle_frame(MemberId peer_id, std::string_view payload) {
     close_inbound(peer_id);
   } else if (message.has_hello_refusal()) {
     close_outbound(peer_id, "it refused this member: " + message.hello_refusal().message(), kRefusedReconnectDelay);
+    handlers_.on_message(peer_id, std::move(message));
   } else if (message.has_denied_keys()) {
     peers_[peer_id].denied_keys = message.denied_keys();
     close_revoked_connections();

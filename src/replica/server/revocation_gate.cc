@@ -13,9 +13,8 @@ constexpr std::chrono::milliseconds kRequestInterval{100};
 // A member of release 0.4 sends no `recorded_index`. It starts to write the files within 200 ms of an installation.
 constexpr std::chrono::milliseconds kUnconfirmedRecordingTime{600};
 
-bool may_revoke_credential(const pb::Command& command, MemberId own_id) {
-  // The peers of a removed member close its connections, and record the removal in members.bin.
-  if (command.kind() == pb::Command::REMOVE_MEMBER) return command.member_id() != own_id;
+bool may_revoke_credential(const pb::Command& command) {
+  if (command.kind() == pb::Command::REMOVE_MEMBER) return true;
   if (command.kind() != pb::Command::MAP)
     return command.kind() == pb::Command::REPAIR || command.kind() == pb::Command::CANCEL;
   return may_contain_revocation(command.body());
@@ -28,14 +27,20 @@ bool is_applied(const pb::SubmitAnswer& answer) { return answer.has_result() && 
 void RevocationGate::submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
   std::vector<int> answer_indexes;
   for (int index = 0; index < submit.commands_size(); ++index) {
-    if (may_revoke_credential(submit.commands(index), member_id_)) answer_indexes.push_back(index);
+    if (may_revoke_credential(submit.commands(index))) answer_indexes.push_back(index);
   }
-  if (!answer_indexes.empty())
-    on_reply = std::bind_front(&RevocationGate::delay_reply, this, std::move(on_reply), std::move(answer_indexes));
+  const bool is_own_removal = std::ranges::all_of(answer_indexes, [&](int index) {
+    return submit.commands(index).kind() == pb::Command::REMOVE_MEMBER &&
+           submit.commands(index).member_id() == member_id_;
+  });
+  if (!answer_indexes.empty()) {
+    on_reply = std::bind_front(&RevocationGate::delay_reply, this, std::move(on_reply), is_own_removal,
+                               std::move(answer_indexes));
+  }
   node_.submit_commands(std::move(submit), std::move(on_reply));
 }
 
-void RevocationGate::delay_reply(const SubmitHandler& on_reply, std::vector<int> answer_indexes,
+void RevocationGate::delay_reply(const SubmitHandler& on_reply, bool is_own_removal, std::vector<int> answer_indexes,
                                  pb::ReplicaEvent::SubmitReply reply) {
   std::erase_if(answer_indexes,
                 [&](int index) { return index >= reply.answers_size() || !is_applied(reply.answers(index)); });
@@ -48,7 +53,7 @@ void RevocationGate::delay_reply(const SubmitHandler& on_reply, std::vector<int>
   if (command_index == 0) return on_reply(std::move(reply));
   revocations_.require_index(command_index);
   delayed_replies_.push_back({std::move(reply), on_reply, std::move(answer_indexes), command_index, epoch,
-                              net::Clock::now() + kRecordingTimeout});
+                              is_own_removal, net::Clock::now() + kRecordingTimeout});
 }
 
 bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessage& message) {
@@ -58,11 +63,27 @@ bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessag
     revocations_.require_index(message.index_to_record());
     return true;
   }
-  if (!message.has_recorded_index()) return false;
+  if (message.has_hello_refusal()) handle_refusal(sender_id, message);
+  if (message.has_recorded_index()) confirm_index(sender_id, message.recorded_index());
+  return message.has_hello_refusal() || message.has_recorded_index();
+}
+
+void RevocationGate::confirm_index(MemberId sender_id, CommandIndex recorded_index) {
   for (DelayedReply& delayed : delayed_replies_) {
-    if (delayed.command_index <= message.recorded_index()) delayed.confirmed_ids.insert(sender_id);
+    if (delayed.command_index <= recorded_index) delayed.confirmed_ids.insert(sender_id);
   }
-  return true;
+}
+
+// A removed member gets no other message from its peers.
+void RevocationGate::handle_refusal(MemberId sender_id, const pb::PeerMessage& message) {
+  if (message.has_refusal_recorded_index()) return confirm_index(sender_id, message.refusal_recorded_index());
+  if (message.hello_refusal().code() != ErrorCode::kRevoked) return;
+  const auto now = net::Clock::now();
+  for (DelayedReply& delayed : delayed_replies_) {
+    const auto refusal_time = delayed.refusal_times.try_emplace(sender_id, now).first->second;
+    if (delayed.is_own_removal && now >= refusal_time + kUnconfirmedRecordingTime)
+      delayed.confirmed_ids.insert(sender_id);
+  }
 }
 
 void RevocationGate::send_due_messages() {
@@ -106,7 +127,9 @@ bool RevocationGate::try_send_reply(DelayedReply& delayed) {
     pb::PeerMessage message;
     message.set_index_to_record(delayed.command_index);
     for (const pb::PaxosMember& peer : node_.get_core().get_peers()) {
-      if (!is_confirmed(peer.id())) peers_.send_message(peer.id(), message);
+      if (is_confirmed(peer.id())) continue;
+      peers_.send_message(peer.id(), message);
+      peers_.shorten_retry_delay(peer.id());
     }
     return false;
   }

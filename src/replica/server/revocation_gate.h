@@ -28,14 +28,19 @@ class RevocationGate {
     std::vector<int> answer_indexes;  // Of the applied revocations in `reply`.
     CommandIndex command_index;
     uint64_t epoch;
+    bool is_own_removal;
     net::Clock::time_point deadline;
     net::Clock::time_point next_request_time{};
     std::set<MemberId> confirmed_ids{};
     // When each member of another release first reported `epoch`.
     std::map<MemberId, net::Clock::time_point> installation_times{};
+    std::map<MemberId, net::Clock::time_point> refusal_times{};  // Of the first refusal by each member of release 0.4.
   };
 
-  void delay_reply(const SubmitHandler& on_reply, std::vector<int> answer_indexes, pb::ReplicaEvent::SubmitReply reply);
+  void delay_reply(const SubmitHandler& on_reply, bool is_own_removal, std::vector<int> answer_indexes,
+                   pb::ReplicaEvent::SubmitReply reply);
+  void confirm_index(MemberId sender_id, CommandIndex recorded_index);
+  void handle_refusal(MemberId sender_id, const pb::PeerMessage& message);
   void confirm_other_releases(DelayedReply& delayed, net::Clock::time_point now) const;
   // Returns true once it has called the handler.
   bool try_send_reply(DelayedReply& delayed);

@@ -46,7 +46,7 @@ std::string write_files(const std::filesystem::path& member_directory, const Rec
 
 }  // namespace
 
-Status Revocations::check_peer(const net::PeerIdentity& peer) const {
+Status Revocations::check_identity(const net::PeerIdentity& peer) const {
   const store::StateStore& store = node_.get_store();
   if (const MemberId id = parse_member_name(peer.name); id != 0) {
     // The removal of a member may need its vote until the new configuration is chosen.

@@ -3,6 +3,7 @@
 #include "config/config.h"
 #include "net/background_thread.h"
 #include "replica/node.h"
+#include "replica/server/handshake.h"
 
 namespace clustermap::replica {
 
@@ -13,8 +14,8 @@ class Revocations {
       : config_(config), tls_context_(tls_context), node_(node), writer_thread_(loop) {}
 
   // Returns `revoked` for a denied key and for a removed node.
-  Status check_peer(const net::PeerIdentity& peer) const;
-  Status check_own_certificate() const { return check_peer(net::PeerIdentity(tls_context_.get_own_identity())); }
+  PeerVerdict check_peer(const net::PeerIdentity& peer) const { return {check_identity(peer), get_recorded_index()}; }
+  Status check_own_certificate() const { return check_identity(net::PeerIdentity(tls_context_.get_own_identity())); }
   // Copies the revocations and the tokens to files beside config.toml, where a restore from an older backup finds them.
   // A thread writes and syncs them.
   void record_revocations();
@@ -29,6 +30,8 @@ class Revocations {
   const std::string& get_write_error() const { return write_error_; }
 
  private:
+  Status check_identity(const net::PeerIdentity& peer) const;
+
   const NodeConfig& config_;
   net::TlsContext& tls_context_;
   const Node& node_;
