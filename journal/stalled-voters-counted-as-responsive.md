@@ -15,6 +15,4 @@ message changed, so this covers followers of 0.4. The leader does not step down,
 **Cost.** In an idle cluster, a removal or denial takes one more fsync and a retry after 10 ms. It gets a retryable 503 if that
 takes [over 4 s](slow-disks-refused-key-denial.md). A voter that waits for a snapshot counts as stalled, so a removal that needs its vote is refused until then.
 
-**Not done.** `slow_disk` still needs a pending epoch, so health may show only `no_quorum` while a majority stalls.
-
 **Tests.** `tests/simulation/scenarios/stalled_disk_test.cc`, and `test_key_denial_does_not_rely_on_a_stalled_voter`.

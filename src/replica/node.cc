@@ -138,9 +138,9 @@ void Node::handle_write_progress(const store::WriteProgress& progress) {
   buffer_.release_batches(progress.written_sequence);
   synced_sequence_ = progress.synced_sequence;
   std::optional<paxos::WriteSequence> synced_write;
-  for (; !unsynced_writes_.empty() && unsynced_writes_.front().first <= synced_sequence_;
+  for (; !unsynced_writes_.empty() && unsynced_writes_.front().batch_sequence <= synced_sequence_;
        unsynced_writes_.pop_front()) {
-    synced_write = unsynced_writes_.front().second;
+    synced_write = unsynced_writes_.front().core_sequence;
   }
   if (synced_write) core_->report_synced(*synced_write);
 }
@@ -316,7 +316,7 @@ void Node::send_messages(std::vector<paxos::OutgoingMessage>& messages) {
 
 void Node::write_log(const paxos::Write& write) {
   log_store_.write_state(write);
-  unsynced_writes_.emplace_back(buffer_.get_open_sequence(), write.sequence);
+  unsynced_writes_.push_back({buffer_.get_open_sequence(), write.sequence, context_.now});
   // Nobody waits for a Commands entry alone: its results follow within a round trip, and one fsync covers both.
   const bool expects_results =
       options_.settings.apply_at_accept && core_->has_quorum() && !write.entries.empty() &&

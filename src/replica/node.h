@@ -140,8 +140,12 @@ class Node {
   SnapshotExchange snapshots_;
   std::optional<Leader> leader_;
 
-  // Unsynced Paxos writes: the sequence of the write batch, and the core's own.
-  std::deque<std::pair<uint64_t, paxos::WriteSequence>> unsynced_writes_;
+  struct UnsyncedWrite {
+    uint64_t batch_sequence;
+    paxos::WriteSequence core_sequence;
+    Duration write_time;
+  };
+  std::deque<UnsyncedWrite> unsynced_writes_;
   uint64_t synced_sequence_ = 0;
   bool is_state_changed_ = false;
   uint64_t access_version_ = 0;

@@ -158,10 +158,12 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   if (snapshots_.is_receiving()) {
     add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");
   }
-  if (synced_seal_announcer_.get_delay() >= kSlowDiskDelay && !storage_failure_) {
+  // While a majority's disks stall, no epoch is sealed and only the log waits.
+  const Duration log_delay = unsynced_writes_.empty() ? Duration() : context_.now - unsynced_writes_.front().write_time;
+  const Duration sync_delay = std::max(log_delay, synced_seal_announcer_.get_delay());
+  if (sync_delay >= kSlowDiskDelay && !storage_failure_) {
     add_warning(status, "slow_disk",
-                fmt::format("an epoch has waited {} ms for fsync",
-                            synced_seal_announcer_.get_delay() / std::chrono::milliseconds(1)),
+                fmt::format("a write has waited {} ms for fsync", sync_delay / std::chrono::milliseconds(1)),
                 "check the disk that holds the data directory");
   }
   if (command_runner_.get_divergence_count() > 0) {

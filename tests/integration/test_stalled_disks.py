@@ -5,9 +5,8 @@ import hashlib
 import pytest
 
 from harness import wait_until
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.power_loss import mount_loop_disk, requires_root
-from harness.replica_connection import ReplicaConnection, list_warning_codes, make_local_command, read_replica_status
+from harness.replica_connection import ReplicaConnection, make_local_command, read_replica_status, wait_for_warning
 
 pytestmark = requires_root
 
@@ -71,7 +70,6 @@ def test_key_denial_does_not_rely_on_a_stalled_voter(cluster, disk):
     wait_until(lambda: deny_key() == "would_lose_quorum", "the final refusal")
 
 
-@mark_known_issue("`slow_disk` measures only the wait of a sealed epoch, and a seal needs a majority")
 def test_health_names_the_stalled_disk_that_a_majority_needs(cluster, disk):
     leader, stopped_member, stalled_member = cluster.members
     create_token(cluster, "synced")
@@ -85,5 +83,4 @@ def test_health_names_the_stalled_disk_that_a_majority_needs(cluster, disk):
             lambda: read_replica_status(stalled_member).metrics["replica_unresolved_commands"] > 0,
             "the command on the stalled member",
         )
-    has_warning = is_reached_within(lambda: "slow_disk" in list_warning_codes(stalled_member), timeout_s=3)
-    check_promise(has_warning, "the stalled member does not warn of slow_disk")
+    wait_for_warning(stalled_member, "slow_disk")

@@ -76,6 +76,18 @@ TEST_P(StalledDisk, RemovalWaitsForASlowProbe) {
   }
 }
 
+TEST_P(StalledDisk, HealthNamesTheDisksWhileAMajorityStalls) {
+  set_sync_latency(3, 20s);
+  client.submit_command(*leader, make_map_command("t/0"));
+  scheduler.run_for(3s);
+  const auto has_warning = [](const Machine* machine) {
+    const pb::ReplicaStatus status = machine->get_node()->get_status();
+    return std::ranges::count(status.warnings(), "slow_disk", &pb::ReplicaStatus::Warning::code) > 0;
+  };
+  for (int index = 0; index < 4; ++index) EXPECT_EQ(has_warning(followers[index]), index < 3);
+  EXPECT_FALSE(has_warning(leader));
+}
+
 TEST_P(StalledDisk, NewWritesAreRefusedWhileAMajorityStalls) {
   set_sync_latency(3, 20s);
   client.submit_command(*leader, make_map_command("t/0"));
