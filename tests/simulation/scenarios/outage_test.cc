@@ -1,26 +1,48 @@
 // Commands that are open while the log cannot advance.
+#include <gtest/gtest-spi.h>
+
 #include "module/evidence.h"
 #include "scenario.h"
 
 namespace clustermap::simulation {
 namespace {
 
-class Outage : public Scenario {};
+class Outage : public Scenario {
+ protected:
+  // Submits a guarded command, and ends the quorum for longer than its evidence is valid.
+  bool is_command_applied_after_outage() {
+    pb::Command command = make_map_command("t/0");
+    command.set_evidence(abi::encode_deadline(leader->get_node()->get_status().expiry_time_ms()));
+    const auto& request = client.submit_command(*leader, command);
+    const std::string request_key = store::make_request_key("operator", request.command.request_id());
+    const auto has_result = [&] {
+      return static_cast<bool>(leader->get_node()->get_store().get_history().find_result(request_key));
+    };
+    scheduler.run_for(100ms);
+    for (Machine* machine : followers) machine->set_paused(true);
+    scheduler.run_for(20s);
+    EXPECT_FALSE(has_result());
+    for (Machine* machine : followers) {
+      machine->set_sync_latency(1ms);
+      machine->set_paused(false);
+    }
+    EXPECT_TRUE(wait_for_write(5s));
+    scheduler.run_for(1s);
+    return has_result();
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Seeds, Outage, testing::Range(0, 2));
 
 TEST_P(Outage, InheritedCommandWithExpiredEvidenceIsRejected) {
   for (Machine* machine : cluster.get_machines()) machine->stall_worker(2s);
-  pb::Command command = make_map_command("t/0");
-  command.set_evidence(abi::encode_deadline(leader->get_node()->get_status().expiry_time_ms()));
-  const auto& request = client.submit_command(*leader, command);
-  scheduler.run_for(100ms);
-  for (Machine* machine : followers) machine->set_paused(true);
-  scheduler.run_for(20s);
-  for (Machine* machine : followers) machine->set_paused(false);
-  ASSERT_TRUE(wait_for_write(5s));
-  scheduler.run_for(1s);
-  const std::string request_key = store::make_request_key("operator", request.command.request_id());
-  EXPECT_FALSE(leader->get_node()->get_store().get_history().find_result(request_key));
+  EXPECT_FALSE(is_command_applied_after_outage());
+}
+
+// Known issue: a new leader must adopt a result that a member has accepted.
+TEST_P(Outage, AcceptedResultWithExpiredEvidenceIsRejected) {
+  for (Machine* machine : followers) machine->set_sync_latency(80ms);
+  const bool is_applied = is_command_applied_after_outage();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
 }
 
 TEST_P(Outage, QueueTimeoutIsRefusedBesideAdmittedCommand) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/blocklist_expiry.h"
 #include "map/keys.h"
@@ -24,6 +25,11 @@ TEST(BlocklistExpiry, CountsTheTtlFromALateArrival) {
   expiry.record_write(records, key, arrival_time);
   EXPECT_THAT(expiry.list_expiries(records, 74'000, arrival_time + 14s), testing::IsEmpty());
   EXPECT_THAT(expiry.list_expiries(records, 76'000, arrival_time + 16s), testing::SizeIs(1));
+
+  // Known issue: a restarted controller does not know the arrival time.
+  BlocklistExpiry restarted_expiry;
+  const bool is_expired = !restarted_expiry.list_expiries(records, 74'000, arrival_time + 14s).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_expired), "is_expired");
 }
 
 }  // namespace
