@@ -122,6 +122,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 
 - [600 failure reports made five epochs](five-failure-epochs.md)
 - [A bare majority takes no write over a link of 30 kB/s](repeated-chunks-on-a-slow-link.md)
+- [A barrier counted daemons that could not stop a lost process](barrier-counted-daemons-without-lost-epoch.md)
 - [A barrier never succeeded after an agent's mirror led its feed](barrier-after-leading-mirror.md)
 - [A barrier skipped a pool that had changed its device class](barrier-skipped-a-moved-pool.md)
 - [A barrier succeeded while daemons that were declared stopped still served](barrier-after-declared-stop.md)
@@ -143,10 +144,13 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A cut-off member denied an acknowledged epoch](stale-member-denied-an-epoch.md)
 - [A daemon of the example store answered for the previous owner of its port](store-reused-address.md)
 - [A daemon's only process reported that it was replaced](boot-on-stale-map-reported-replaced.md)
+- [A daemon's regular status interval counted as a hang](regular-status-interval-counted-as-hang.md)
 - [A damaged MANIFEST dropped request ids silently](damaged-manifest-dropped-request-ids.md)
 - [A damaged members.bin stopped a member](damaged-members-file.md)
 - [A delayed status report replaced a newer one](delayed-report-replaced-a-newer-one.md)
+- [A delayed withdrawal left its failure report in force](delayed-withdrawal-was-ignored.md)
 - [A direct client never received a section that its grant gained](widened-grant-at-direct-client.md)
+- [A disk snapshot overwrote an intact copy in the example store](store-disk-snapshot.md)
 - [A download restarted without end on a slow link](snapshot-restarted-on-slow-link.md)
 - [A drain of daemons in maintenance ignored the step limit](drain-in-maintenance-ignored-steps.md)
 - [A failed certificate reload was only logged](silent-certificate-reload-failure.md)
@@ -154,32 +158,46 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A failed lookup of the request id made a refusal final](failed-lookup-made-a-refusal-final.md)
 - [A failed restore had replaced the store](failed-restore-replaced-the-store.md)
 - [A failed write of the cached revocations was never repeated](failed-revocation-write-was-dropped.md)
+- [A fast clock refused a fence beside a token](disputed-clock-refused-fences.md)
+- [A fast clock rejected the rotation of a valid token](fast-clock-rejected-rotation.md)
 - [A fence of a host's former address denied its subscribers](former-agent-address.md)
 - [A fence of an agent's earlier secondary address was ignored](secondary-agent-address.md)
 - [A fenced client behind a stale relay was never told](denial-behind-stale-relay.md)
 - [A finalization and a budget passed their checks for lack of evidence](checks-without-evidence.md)
 - [A finalization was refused for a relay that had just been upgraded](finalization-refused-for-stopped-relay.md)
 - [A forked child kept the cache's lock](forked-child-keeps-cache-lock.md)
+- [A forked child's new client deadlocked](forked-child-inherited-held-locks.md)
 - [A fresh map lacked a requested section](fresh-map-lacked-section.md)
 - [A full log pipe blocked every role](blocked-log-pipe.md)
 - [A higher min_size stopped a degraded PG](raised-min-size-stopped-io.md)
 - [A history page carried the epoch that fenced its receiver](history-page-with-fencing-epoch.md)
 - [A host that lost its data network stayed up](isolated-host-stayed-up.md)
+- [A hung canary stopped the feed, and health stayed `ok`](hung-role-was-not-restarted.md)
 - [A joining member keeps asking a source that refuses its snapshot](snapshot-source-with-a-gap.md)
+- [A killed library's successor had no cached map without the mark's copy](successor-lacked-mark-copy.md)
+- [A lasting latency hides the age of notices (open)](lasting-latency-hides-notice-age.md)
 - [A learner that never started blocked the recovery of all voters](learner-blocked-recovery.md)
+- [A library call in an exit handler overwrote the heap](library-call-in-exit-handler.md)
 - [A list of the latest epochs ended at 1,000](latest-epochs-limited-to-one-page.md)
 - [A long poll outlived its token and its quorum](long-poll-outlived-token.md)
 - [A loss of data was judged by an outdated configuration](loss-judged-by-old-configuration.md)
 - [A malformed deny list left a running subscriber without a source](malformed-deny-list-at-reconnection.md)
+- [A malformed deny list made the Python client keep a retired CA](python-client-kept-retired-ca.md)
 - [A member of another release refused the retry of a finalization](finalization-retry-refused-by-other-release.md)
+- [A member reloaded a certificate that its own CA file rejects](untrusted-certificate-was-reloaded.md)
 - [A member that missed replacements never asked the new members](lagging-member-and-new-peers.md)
 - [A member voted with another member's certificate](other-members-certificate.md)
 - [A member with a new disk ignored its updated config.toml](empty-member-ignored-its-updated-config.md)
 - [A member without a store crash-looped on a full disk](no-space-for-a-new-store.md)
 - [A member without quorum denied a valid token](stale-node-denied-a-credential.md)
+- [A new import counted its own batches as resumed](new-import-counted-as-resumed.md)
+- [A new leader booted isolated daemons](new-leader-booted-isolated-daemons.md)
 - [A new leader counted dead daemons as copies](new-leader-counted-dead-daemons.md)
+- [A new leader counted voters with stalled disks](new-leader-counted-stalled-voters.md)
 - [A new leader gave each principal its full budget for poison](new-leader-forgot-fault-tokens.md)
 - [A new leader started its own four failure epochs](new-leader-restarted-failure-batches.md)
+- [A node reloaded a certificate for another host or relay](certificate-for-another-node-was-reloaded.md)
+- [A notice's origin time overflowed before the agent's first answer](notice-time-before-first-ping.md)
 - [A past map could end the application](past-map-ran-without-a-trial.md)
 - [A past map failed with a false hash mismatch](past-map-after-narrowed-grant.md)
 - [A paused agent got its healthy daemon marked down](hung-agent-marks-daemon-down.md)
@@ -188,20 +206,24 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A power loss erased the evidence of a member's votes](unsynced-progress-mark.md)
 - [A process that was paused during its boot took the id back](paused-boot-takes-id-back.md)
 - [A rack's relay blocked features, and an enroller's agent spoke for daemons](invented-sessions-and-enrolled-agents.md)
+- [A rack's relay dropped the boot of a daemon that it had admitted](rack-relay-dropped-boot-without-features.md)
 - [A rack's relay exceeded its request limit](rack-relay-request-limit.md)
 - [A read error truncated the example store's journal](store-journal-read-error.md)
 - [A reader could block every barrier of a member](reader-blocked-barriers.md)
 - [A record that failed native code was committed](committed-record-failed-native-code.md)
-- [A relay offers an older epoch after a power loss](older-epoch-after-power-loss.md)
+- [A relay offered an older epoch after a power loss](older-epoch-after-power-loss.md)
 - [A removed daemon kept serving by peering](denied-daemon-kept-serving.md)
 - [A repeated `undo` reported an applied request as rejected](undo-reported-applied-as-rejected.md)
 - [A repeated import applied earlier batches again](import-applied-batches-again.md)
+- [A repeated restore deleted a recreated credential](restore-deleted-a-recreated-credential.md)
 - [A repeated restore revived revoked credentials](repeated-restore-revived-credentials.md)
+- [A repeated step of the restore runbook renamed running members' stores](repeated-restore-step-renamed-stores.md)
 - [A report of an earlier interval counted again](report-of-an-earlier-interval.md)
 - [A report that began while its sender was down never counted](void-failure-reports.md)
 - [A restarted majority waited for its lagging member's history](history-download-delayed-quorum.md)
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
 - [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
+- [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
 - [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
 - [A restore dropped the owner of a revoked client's fences](restore-dropped-fence-owner.md)
@@ -209,45 +231,69 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore from before a split aborted the example store's daemons](store-restore-before-split.md)
 - [A restore ignored the end of a survivor's log](restore-ignored-the-log-tail.md)
 - [A restore ignored the other branch of a record that both had changed](restore-ignored-the-other-branch.md)
+- [A restore ignored the revocation of a credential that came from a cache](restore-ignored-revocations-of-cached-copies.md)
+- [A restore miscorrected a log entry](restore-miscorrected-a-log-entry.md)
 - [A restore misjudged the history of a cache](restore-misjudged-the-history-of-a-cache.md)
 - [A restore readmitted a removed member](restore-readmitted-a-removed-member.md)
+- [A restore repeats a revocation that a cache's history had superseded (open)](restore-repeats-a-revocation-after-a-cache.md)
+- [A restore repeats the deletion that an earlier restore's cache showed (open)](restore-repeats-a-cached-deletion.md)
 - [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
 - [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
+- [A restore took an inherited absence for a new deletion](restore-took-an-inherited-absence-for-a-deletion.md)
 - [A restore with a cache revived a lifted fence](restore-revived-a-lifted-fence.md)
 - [A restore with a slow clock reused numbers](restore-with-a-slow-clock-reused-numbers.md)
 - [A restored cluster needed all its members](restore-needed-all-members.md)
 - [A restored map exceeded its budget](restore-exceeded-the-budget.md)
 - [A retry whose request id was trimmed was applied again](retry-after-trimming.md)
+- [A retry without quorum exited with 5 instead of 6](retry-without-quorum-exited-with-5.md)
 - [A reused pool id changed a past epoch](reused-pool-id-changed-a-past-epoch.md)
 - [A revocation was acknowledged before its recording](revocation-acknowledged-before-recording.md)
 - [A revocation was rejected on a full map](revocation-rejected-on-a-full-map.md)
 - [A revoked admin token still changed the cluster](revoked-admin-changed-cluster.md)
 - [A revoked mapping received records after a compaction](mapping-after-compaction.md)
+- [A revoked token followed the audit trail on a member with a stalled disk](revoked-token-followed-audit-trail.md)
 - [A rollback to 0.4 lifts the restriction of an enroller's agent](rollback-ignores-session-proofs.md)
 - [A scan ended without an error at a damaged block](scan-ended-at-damaged-block.md)
+- [A short pause refused every token with an expiry](short-pause-refused-valid-tokens.md)
 - [A signal during a start disabled the cached map](signal-during-cached-start.md)
+- [A silent relay process counted as having no subscribers](silent-relay-counted-as-empty.md)
+- [A snapshot download mixed two histories](snapshot-mixed-two-histories.md)
 - [A snapshot never finished on a link with a high latency](snapshot-on-a-high-latency-link.md)
 - [A stale relay's admission cleared a denial](denial-cleared-by-stale-relay.md)
 - [A stall of its own disk made a member discard its older epochs](disk-stall-abandoned-deferred-epochs.md)
 - [A stalled cache disk stopped a direct subscriber's epochs](stalled-cache-disk.md)
+- [A stalled disk blocked `/metrics`](disk-stall-blocked-metrics.md)
+- [A stalled disk blocked the supervisor](stalled-disk-blocked-supervisor.md)
 - [A stalled disk exhausted a member's memory](stalled-disk-exhausted-memory.md)
+- [A standalone relay forwarded a session whose proof it had not verified](relay-forwarded-unproved-session.md)
 - [A subscriber without the topology section ignored revocations](revocations-without-topology.md)
+- [A timeout in the leader's queue was answered `unknown`](batched-queue-timeout-was-unknown.md)
 - [A token lifted the fences of another pool's revoked client](pool-scope-ended-at-revocation.md)
+- [A trial runs the application's `pthread_atfork` handlers](trial-runs-fork-handlers.md)
 - [After a write error, an idle cache stayed empty](cache-after-write-error.md)
 - [An acting set stayed longer than a lowered size](acting-set-longer-than-size.md)
+- [An agent kept the credential of a removed standby](agent-kept-credential-of-removed-standby.md)
 - [An agent that was cut off for 7 days admitted nobody](expired-agent-credential.md)
+- [An agent's lack of memory stranded its subscribers](agent-without-memory-stranded-subscribers.md)
+- [An application's `pthread_atfork` handler deadlocked with the library's](fork-handler-deadlock.md)
 - [An application's fork() blocked the library's event loop](concurrent-fork-blocked-trial.md)
 - [An applied command was answered `refused`](applied-command-answered-refused.md)
 - [An archived store reverted a rotation](archived-store-reverted-a-rotation.md)
 - [An edited process count made a member look silent](edited-relay-process-count.md)
 - [An empty high-water mark counted as epoch 0](empty-high-water-mark.md)
 - [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
+- [An idle cluster with slow disks refused key denials and removals](slow-disks-refused-key-denial.md)
+- [An ignored status report left the earlier one in force](delayed-status-report-left-earlier-one.md)
+- [An import that is resumed across a finalization repeats batches (open)](import-resumed-across-a-finalization.md)
 - [An import with another token repeated an interrupted batch](import-repeated-an-interrupted-batch.md)
 - [An inactive PG cleared its pool's quota flag](inactive-pg-cleared-quota-flag.md)
 - [An interrupted `token rotate` lost the new secret](interrupted-rotation-lost-secret.md)
+- [An interrupted restore had changed the member](interrupted-restore-changed-the-member.md)
 - [An isolated rack with few peer racks marked them down](pool-peers-marked-down.md)
 - [An isolated rack with most of the hosts stayed up](largest-rack-stayed-up.md)
+- [An old cache revived a replaced key](old-cache-revived-a-replaced-key.md)
 - [An old copy blocked a PG of the example store](store-old-copy-blocks-peering.md)
+- [An outage between a command's timestamp and its commit](outage-between-proposal-and-commit.md)
 - [An update hid a change of the subscriber's sections](changed-sections-without-gap.md)
 - [An upgraded member with a full file system stopped voting](epoch-file-needed-free-space.md)
 - [Any blocked PG failed every barrier](blocked-pg-failed-every-barrier.md)
@@ -257,26 +303,35 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Copies of high-water marks accumulated in shared memory](mark-copies-accumulated.md)
 - [Daemons that hung but sent beacons stayed up](hung-daemons-stayed-up.md)
 - [Daemons that were added after the backup blocked the example store](store-new-daemons-after-restore.md)
+- [Delayed notices counted as current](delayed-notices-counted-as-current.md)
 - [Dry runs wrote version 0](dry-run-wrote-version-zero.md)
+- [Empty members adopted the history of a member that missed a restore](empty-members-adopted-an-abandoned-history.md)
 - [Evidence survived a change of placement](evidence-ignored-placement.md)
 - [Failed daemons that stayed up counted as copies](failed-daemons-counted-as-copies.md)
+- [Health showed no `slow_disk` while a majority's disks stalled](stalled-majority-hid-slow-disk.md)
 - [Health was `ok` while a member's relay process hung](silent-member-roles.md)
 - [Idle and replaced disks blocked the example store after a restore](store-idle-and-replaced-disks-after-restore.md)
 - [Large objects blocked the example store's backfill](store-large-objects.md)
 - [Lowered weights evaded the 75% minimum](restored-weights-evaded-the-in-ratio.md)
+- [Members that together had every request id could not complete each other](archive-download-discarded-results.md)
 - [No PG peered after a restore](restore-blocked-peering.md)
+- [One fast clock erased the request ids of a majority](fast-clock-erased-request-ids.md)
 - [One principal's reads of a result disconnected the gateway](result-reads-disconnected-gateway.md)
 - [One reader of history deposed a leader with a slow disk](history-reads-on-slow-disk.md)
 - [One slow host limited all bulk writers](slow-host-limited-writers.md)
 - [One slow plan blocked every plan of a member](slow-plan-blocked-planner.md)
+- [One stale member suppressed `ClustermapRackDown`](stale-member-suppressed-rack-alert.md)
 - [One start in 2^20 hid a loss of data](incarnation-block-boundary.md)
+- [Only the id range limited the number of learners](unlimited-learners.md)
 - [Past maps failed at once while one member was cut off](past-map-from-lagging-member.md)
 - [Paused subscribers each keep a copy of the map](paused-subscribers-keep-maps.md)
 - [Reads of past epochs disconnected a rack's relay](history-reads-disconnected-a-rack-relay.md)
 - [Release 0.2 accepts a daemon that serves by peering, and needs `force` during its upgrade](old-programs-before-a-rollback.md)
 - [Removals left a majority without request ids](removal-left-majority-without-request-ids.md)
 - [RocksDB could report a missing write-ahead log in a healthy store](false-missing-wal.md)
+- [The Python `BlocklistEntry` lacked a field of the schema](python-record-lacked-fence-ttl.md)
 - [The Python client drew final conclusions from partial answers](python-client-gave-up-on-other-members.md)
+- [The Python client forgot its deny list](python-client-forgot-deny-list.md)
 - [The Python client raised a bare `OSError` for an applied write](python-client-at-resource-limits.md)
 - [The Python client read another process's response](python-client-read-another-process-response.md)
 - [The Python subscriber swallowed a signal and lost a record](python-subscriber-swallowed-signal.md)
@@ -298,27 +353,37 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The library wrote log lines to the application's standard output](library-logs-to-standard-output.md)
 - [The newest map ended a direct subscriber at every start](newest-map-crash-looped-application.md)
 - [The poison of several tokens occupied all of a gateway's workers](poison-of-several-tokens-occupied-all-workers.md)
+- [The printed `command cancel` failed after the rotation of its own token](cancel-hint-after-own-rotation.md)
 - [The recording of revocations failed silently](recording-of-revocations-failed-silently.md)
 - [The reinstalled first member of a grown cluster started a second history](reinstalled-first-member.md)
 - [The rename of a pool changed past epochs](pool-rename-changed-past-epochs.md)
 - [The repetition of an incomplete import restored credentials](incomplete-import-restored-credentials.md)
+- [The restore runbook copied a link in place of the data](runbook-copied-a-link-to-the-data.md)
 - [The retry of a poison command could be refused forever](repeated-poison-was-refused-forever.md)
 - [The retry of an applied cluster operation was refused](cluster-operation-retry-refused.md)
 - [The rollback of a member's whole directory started a second history](whole-directory-rollback.md)
 - [The sources of moved members started again](old-copies-of-moved-members.md)
 - [The status page showed outdated values as current](status-page-outdated-values.md)
+- [The tests of an unknown field used a declared one](unknown-field-test-used-declared-slot.md)
 - [The token limit counted previous secrets, and blocked `token recover`](token-limit-counted-secrets.md)
 - [The upgrade test required an attachment that the library refuses](upgrade-test-required-a-refused-agent.md)
 - [The wrong commands waited for tokens.bin](wrong-commands-waited-for-the-token-file.md)
 - [Three commands evaded the guards on the map](commands-evaded-map-guards.md)
+- [Tokens were judged by an uncertain time](token-expiry-by-uncertain-clocks.md)
+- [Two false answers of `request_id_reused`](false-request-id-reused.md)
 - [Two faults at once marked healthy racks down](two-faults-marked-healthy-racks-down.md)
+- [Voters with stalled disks counted as responsive](stalled-voters-counted-as-responsive.md)
 - [Where the documents promised less than the brief, or contradicted each other](promise-discrepancies.md)
 - [Without reports, commands went below min_size](min-size-without-reports.md)
+- [`--ttl 6M` meant six minutes](duration-in-months.md)
 - [`DaemonPgs` missed an interval within a gap](daemon-pgs-after-gap.md)
 - [`clustermapctl` altered or dropped what was typed](clustermapctl-altered-input.md)
 - [`clustermapctl` printed a fenced client like an unfenced one](fenced-client-printed-as-unfenced.md)
 - [`history` hid a deletion after another pool took the name](history-hid-a-deletion-after-a-rename.md)
 - [`history` omitted authors, deletions and its staleness](history-omitted-authors.md)
+- [`lost_epoch` was below the epoch of `daemon.mark_lost`](lost-epoch-below-command.md)
+- [`member wait` ignored `history_incomplete`](member-wait-ignored-incomplete-history.md)
+- [`memory_limit_low` showed only on the affected member](memory-warning-was-not-shared.md)
 - [`tokens.bin` lost revocations](token-file-lost-revocations.md)
 - [`undo` deleted a pool that nobody had reported empty](undo-deleted-unreported-pool.md)
 - [`undo` dropped the owner of a fence](undo-dropped-fence-owner.md)
