@@ -41,8 +41,24 @@ from 1,300 to 9,000 then lag by at most 2.6 s. At 1,100 and below, the backlog o
 Cost: a rack that is slow only briefly reduces bulk writes for a few seconds.
 
 Another model varied the load, in simulation only. With batches of 1,000, racks at 1,500, 2,000, 5,000 and 8,000 changes/s lagged
-by 4 to 8 s within 12 s, and `KeepsASlowRackFreshUnderLargeBatches` is expected to fail. A rack that fell to 1,500 or 2,000 during
-a burst lagged by 7 s and 3.4 s. No fix was attempted.
+by 4 to 8 s within 12 s. A rack that fell to 1,500 or 2,000 during a burst lagged by 7 s and 3.4 s.
+
+## A backlog got no probe
+
+A relay appended a probe only to a write that left nothing unsent. A daemon whose backlog began after a prompt answer was never asked
+again, so it counted as stalled and the leader did not slow down at all. Such a write now queues the probe behind its last frame, if
+the downstream is in the daemons' tier and has answered before. That sample does not lengthen the rounds.
+
+Worst lag in seconds within 20 s of the simulation, before and after:
+
+| Changes per command | Capacity 900 | 1,100 | 1,500 | 2,000 | 3,000 | 5,000 | 8,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 | 19, 19 | 7.5, 7.5 | 0.6, 0.6 | 0.6, 0.6 | 2.6, 1.4 | 0.7, 0.6 | 0.6, 0.3 |
+| 1,000 | 19, 19 | 15, 15 | 8.1, 8.1 | 4.5, 4.5 | 0.7, 0.7 | 16, 2.1 | 6.1, 0.5 |
+
+The slower racks stay open. Until its first late answer, a rack equals a stalled one, which must limit no writer. Slow start had
+admitted over 4,000 changes by then, which a rack at 1,100 changes/s cannot apply in 3 s. A slower start would break the rate
+that `IgnoresAStalledRackAndAStalledHost` requires. `KeepsAVerySlowRackFreshUnderLargeBatches` is expected to fail.
 
 ## Why one slow link stays open
 
@@ -54,5 +70,6 @@ For a faster link the leader could follow the slowest host, but that is the bug 
 
 ## Test
 
-`KeepsTheDaemonsOfASlowRackFresh`, `KeepsASlowRackFreshWhoseDaemonsSwitchTheirRelay`, the two tests of the floor, and 0.4's
+`KeepsTheDaemonsOfASlowRackFresh`, `KeepsASlowRackFreshUnderLargeBatches`,
+`KeepsASlowRackFreshWhoseDaemonsSwitchTheirRelay`, the two tests of the floor, and 0.4's
 unchanged `IgnoresTheWorstRackAndAStalledHost` in `publication_control_test.cc`.

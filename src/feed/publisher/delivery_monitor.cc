@@ -69,32 +69,40 @@ Duration DeliveryMonitor::get_probe_interval(const Downstream& downstream) const
   return downstream.identity.is_forwarder() ? std::min(interval, kMaxForwarderProbeInterval) : interval;
 }
 
-void DeliveryMonitor::append_probe(Downstream& downstream, EpochNumber previous_epoch, TimePoint now,
-                                   std::string& buffer) {
+Frame DeliveryMonitor::take_probe(Downstream& downstream, EpochNumber previous_epoch, bool has_backlog, TimePoint now) {
   DeliveryState& state = downstream.delivery;
-  if (!state.is_reported || state.reported_epoch >= downstream.sent_epoch || downstream.probe_hook.is_linked()) return;
+  if (!state.is_reported || state.reported_epoch >= downstream.sent_epoch || downstream.probe_hook.is_linked()) {
+    return nullptr;
+  }
+  // Only answers show the leader that daemons with a backlog are slow, not stalled. The catch-up after a connection
+  // is no such backlog.
+  if (has_backlog && (downstream.tier != Downstream::Tier::kDaemons || state.answer_time == TimePoint() ||
+                      previous_epoch >= downstream.sent_epoch)) {
+    return nullptr;
+  }
   // Each downstream has its own phase, so that the probes are spread evenly over time and over a round.
   const Duration interval = get_probe_interval(downstream);
   const Duration phase = interval * static_cast<int64_t>(downstream.id * 157 % 256) / 256;
   const auto get_period_index = [&](TimePoint time) { return (time.time_since_epoch() + phase) / interval; };
-  if (get_period_index(now) == get_period_index(state.probe_time)) return;
-  if (!downstream.identity.is_forwarder() && !subscriber_probe_bucket_.try_take_tokens(1, now)) return;
+  if (get_period_index(now) == get_period_index(state.probe_time)) return nullptr;
+  if (!downstream.identity.is_forwarder() && !subscriber_probe_bucket_.try_take_tokens(1, now)) return nullptr;
 
   static const Frame probe = [] {
     pb::RelayEvent event;
     event.set_report_delivery(true);
     return encode_event(event);
   }();
-  buffer += *probe;
   probed_.push_back(downstream);
   state.probe_time = state.sample_time = now;
   state.probed_epoch = downstream.sent_epoch;
   state.is_overdue = false;
+  state.is_probe_in_backlog = has_backlog;
   state.receipt_times.reset();
-  if (previous_epoch >= downstream.sent_epoch) return;
+  if (previous_epoch >= downstream.sent_epoch) return probe;
   const EpochNumber sampled_epoch = downstream.sent_epoch - ++probe_count_ % (downstream.sent_epoch - previous_epoch);
   state.receipt_times.emplace(get_receipt_time(downstream, previous_epoch + 1),
                               get_receipt_time(downstream, sampled_epoch));
+  return probe;
 }
 
 void DeliveryMonitor::handle_report(Downstream& downstream, EpochNumber epoch, TimePoint now) {
@@ -146,6 +154,8 @@ void DeliveryMonitor::sample_overdue_probes(TimePoint now) {
 }
 
 void DeliveryMonitor::sample_queueing_delay(const Downstream& downstream, TimePoint now) {
+  // Backlogs are written outside the rounds.
+  if (downstream.delivery.is_probe_in_backlog) return;
   rounds_.add_sample(now - downstream.delivery.probe_time - context_.host.get_min_round_trip_time(downstream));
 }
 

@@ -20,8 +20,9 @@ class DeliveryMonitor {
   void remove_downstream(Downstream& downstream);
   // Call it for each epoch or snapshot that the publisher receives.
   void record_epoch(EpochNumber epoch, TimePoint now, size_t delta_bytes = 0);
-  // Appends a probe if one is due. `buffer` brings `downstream` from `previous_epoch` to the newest epoch.
-  void append_probe(Downstream& downstream, EpochNumber previous_epoch, TimePoint now, std::string& buffer);
+  // Returns the probe that must follow the epochs after `previous_epoch` through `downstream.sent_epoch`, or nullptr if
+  // none is due. `has_backlog` means that the write leaves data unsent.
+  Frame take_probe(Downstream& downstream, EpochNumber previous_epoch, bool has_backlog, TimePoint now);
   // Ignores a report that answers no probe.
   void handle_report(Downstream& downstream, EpochNumber epoch, TimePoint now);
   // Adds the new delays in the status of `relay`, increased by the delay to that relay.

@@ -200,7 +200,12 @@ void Distributor::serve_downstream(Downstream& downstream, TimePoint now) {
   }
   downstream.service_time = now;
   const bool is_in_rounds = downstream.phase == Phase::kAdmitted && !downstream.is_standby();
-  if (!buffer_.empty() && is_complete && is_in_rounds) monitor_.append_probe(downstream, previous_epoch, now, buffer_);
+  if (!buffer_.empty() && is_in_rounds) {
+    Frame probe = monitor_.take_probe(downstream, previous_epoch, !is_complete, now);
+    if (probe && is_complete) buffer_ += *probe;
+    // An incomplete write may end within a frame.
+    if (probe && !is_complete) downstream.control_frames.push_back(std::move(probe));
+  }
   if (!buffer_.empty()) write_buffer(downstream, now);
   if (downstream.is_blocked || downstream.phase == Phase::kClosed) return;
   if (!is_complete) {

@@ -199,11 +199,17 @@ TEST_F(PublicationControlTest, KeepsARackJustAboveTheFloorFresh) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag, 3s), "max_lag");
 }
 
-// Known issue: the pacing does not bound a slow rack's lag under batches of 1,000 changes.
 TEST_F(PublicationControlTest, KeepsASlowRackFreshUnderLargeBatches) {
   start_fleet(100'000);
   for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 5000);
-  const Duration max_lag = run_load(12s, 1000).max_lag;
+  EXPECT_LT(run_load(12s, 1000).max_lag, 3s);
+}
+
+// Known issue: such a rack looks stalled until it has applied the first batch, and slow start admits several more.
+TEST_F(PublicationControlTest, KeepsAVerySlowRackFreshUnderLargeBatches) {
+  start_fleet(100'000);
+  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 1500);
+  const Duration max_lag = run_load(6s, 1000).max_lag;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag, 3s), "max_lag");
 }
 
