@@ -1,6 +1,6 @@
-# A trial runs the application's `pthread_atfork` handlers
+# A trial ran the application's `pthread_atfork` handlers
 
-Status: open. Found by a model testing the client library.
+Status: fixed. Found by a model testing the client library.
 
 ## Symptom
 
@@ -9,16 +9,27 @@ its first indexing, the next process hung in `clustermap_process_events`. The on
 
 ## Cause
 
-The library forks for a [trial](past-map-trials.md) on the calling thread, which holds the mutex. Release 0.4 did that only
+The library forked for a [trial](past-map-trials.md) on the calling thread, which held the mutex. Release 0.4 did that only
 for past epochs.
 
-## Options
+## Fix
 
-Neither was built. `_Fork` runs no handlers, but its child may inherit a held lock of the allocator, in any application
-with threads. A fork on another thread still waits for the mutex, so a start would need a timeout, and would lose its
-cached map after it.
+The child comes from `_Fork`, which runs no handlers. glibc promises such a child only the async-signal-safe functions: it
+may inherit a lock of the allocator that another thread held. A child that uses no CPU time for 300 ms is therefore killed,
+and `fork()` on a new thread replaces it, while the caller waits. Later trials of that client go there at once.
 
-## Test
+If a handler blocks that thread too, the caller gives up after 10 s or at its deadline. A past epoch is then `unavailable`,
+a start counts the trial as inconclusive, and the next trial uses `_Fork` again.
 
-The expected failure `test_start_after_an_interrupted_one_tolerates_a_fork_handler` in
-`tests/integration/test_library_process.py`.
+| Option | Objection |
+| --- | --- |
+| Only `_Fork`, repeated | A daemon whose threads keep the allocator's locks busy might never peer. Not built |
+| Only `fork()` on a thread | The application above would never get a past epoch. Not built |
+
+**Cost.** A stalled child delays its trial by 400 ms and one more fork. An allocator that spins on an inherited lock
+without ever sleeping would look like an endless loop, and give `index_failed`; that was not tested.
+
+## Tests
+
+`test_start_after_an_interrupted_one_tolerates_a_fork_handler` in `tests/integration/test_library_process.py`, which was
+the expected failure. `crash_guard_test.cc` has the stalled child and the timeout.

@@ -14,6 +14,8 @@
 #include <system_error>
 #include <tuple>
 
+#include "os/fork_on_thread.h"
+
 namespace clustermap::client {
 namespace {
 
@@ -21,8 +23,10 @@ using namespace std::chrono_literals;
 
 // The longest step, which indexes a map at the budget, takes well under a second.
 constexpr itimerval kCpuLimit{.it_value = {.tv_sec = 10}};
-constexpr std::chrono::seconds kMaxTrialDuration = 10min;
 constexpr auto kExitCheckInterval = 100ms;
+constexpr int kStallCheckCount = 3;
+// fork() takes up to 150 ms for each GiB of the application.
+constexpr auto kForkTimeout = 10s;
 
 // The application's handlers must not run in the child.
 void restore_default_signals() {
@@ -49,6 +53,17 @@ void restore_default_signals() {
   } while (trial.run_step());
   std::ignore = write(result_descriptor, "", 1);
   _exit(0);
+}
+
+// Returns the child's process id, or -1 and sets errno.
+pid_t fork_child(const CrashGuard::Trial& trial, int result_descriptor, bool runs_fork_handlers) {
+  if (runs_fork_handlers) {
+    return os::fork_on_thread([&] { run_child(trial, result_descriptor); },
+                              std::min<net::Clock::duration>(kForkTimeout, trial.deadline - net::Clock::now()));
+  }
+  const pid_t process_id = _Fork();
+  if (process_id == 0) run_child(trial, result_descriptor);
+  return process_id;
 }
 
 // For a call that has just set errno.
@@ -89,14 +104,14 @@ Status CrashGuard::start_child(const Trial& trial) {
   if (pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) return make_start_error("pipe2");
   UniqueDescriptor read_end(descriptors[0]);
   const UniqueDescriptor write_end(descriptors[1]);
-  const pid_t process_id = fork();
-  if (process_id < 0 && errno != EAGAIN && errno != ENOMEM && trial.passes_without_fork) {
+  const pid_t process_id = fork_child(trial, write_end.get(), runs_fork_handlers_);
+  if (process_id < 0) runs_fork_handlers_ = false;
+  if (process_id < 0 && errno != EAGAIN && errno != ENOMEM && errno != ETIMEDOUT && trial.passes_without_fork) {
     trial.on_result({});
     return {};
   }
   if (process_id < 0) return make_start_error("fork");
-  if (process_id == 0) run_child(trial, write_end.get());
-  const auto child = children_.insert(children_.end(), {process_id, std::move(read_end), trial.on_result});
+  const auto child = children_.insert(children_.end(), {process_id, std::move(read_end), trial, !runs_fork_handlers_});
   // epoll reports a hang-up without being asked to.
   poller_.watch_descriptor(child->pipe.get(), 0, [this, child] { finish_child(child); });
   if (children_.size() == 1) schedule_exit_check();
@@ -110,14 +125,27 @@ void CrashGuard::schedule_exit_check() {
     for (auto next_child = children_.begin(); next_child != children_.end();) {
       const auto child = next_child++;
       const pid_t result = waitpid(child->process_id, &child->exit_status, WNOHANG);
-      if (result > 0 || (result < 0 && errno == ECHILD)) finish_child(child);
+      if (result > 0 || (result < 0 && errno == ECHILD)) {
+        finish_child(child);
+      } else if (child->stall_detector.count_idle_checks(child->process_id, child->may_inherit_locks) >=
+                 kStallCheckCount) {
+        replace_stalled_child(child);
+      }
     }
   });
 }
 
+void CrashGuard::replace_stalled_child(std::list<Child>::iterator child) {
+  kill(child->process_id, SIGKILL);
+  std::ignore = reap_child(*child);
+  runs_fork_handlers_ = true;
+  add_trial(std::move(child->trial));
+  children_.erase(child);
+}
+
 void CrashGuard::finish_child(std::list<Child>::iterator child) {
   const Status status = reap_child(*child);
-  const auto on_result = std::move(child->on_result);
+  const auto on_result = std::move(child->trial.on_result);
   children_.erase(child);
   on_result(status);
 }
@@ -134,12 +162,12 @@ Status CrashGuard::reap_child(const Child& child) {
   return Error{ErrorCode::kIndexFailed, "this library crashes or loops on it"};
 }
 
-Status run_trial(const std::function<void()>& step, bool passes_without_fork) {
+Status run_trial(const std::function<void()>& step, bool passes_without_fork, std::chrono::seconds timeout) {
   net::Poller poller;
   CrashGuard guard(poller);
   std::optional<Status> result;
   guard.add_trial({.run_step = [&] { return step(), false; },
-                   .deadline = net::Clock::now() + kMaxTrialDuration,
+                   .deadline = net::Clock::now() + timeout,
                    .on_result = [&](const Status& status) { result = status; },
                    .passes_without_fork = passes_without_fork});
   while (!result.has_value()) {

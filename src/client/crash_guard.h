@@ -5,12 +5,19 @@
 
 #include "base/result.h"
 #include "net/poller.h"
+#include "os/stall_detector.h"
 
 namespace clustermap::client {
+
+inline constexpr std::chrono::seconds kMaxTrialDuration = std::chrono::minutes(10);
 
 // Keeps a past map that only this library fails on from ending or blocking the application: a step on such maps first
 // runs in a child of fork(). A signal handler could not replace that, because the application owns the signals, and a
 // crash may follow a stray write. Not thread-safe.
+//
+// The caller may hold a mutex that a pthread_atfork() handler of the application locks, so no handler runs on its
+// thread: the child comes from _Fork(). Such a child may inherit a held lock of the allocator. If it stalls, it is
+// replaced by a child of fork() on another thread.
 class CrashGuard {
  public:
   struct Trial {
@@ -35,13 +42,16 @@ class CrashGuard {
   struct Child {
     pid_t process_id;
     UniqueDescriptor pipe;  // Gets one byte after the last step, and is hung up at the child's exit.
-    std::function<void(const Status&)> on_result;
+    Trial trial;
+    bool may_inherit_locks;
     int exit_status = 0;
+    os::StallDetector stall_detector{};
   };
 
   void start_next_trial();
   Status start_child(const Trial& trial);
   void schedule_exit_check();
+  void replace_stalled_child(std::list<Child>::iterator child);
   void finish_child(std::list<Child>::iterator child);
   Status reap_child(const Child& child);
 
@@ -50,9 +60,11 @@ class CrashGuard {
   net::Poller::Timer exit_timer_{poller_};
   std::list<Trial> waiting_trials_;
   std::list<Child> children_;
+  bool runs_fork_handlers_ = false;  // From a stalled child until a failure of fork().
 };
 
 // Runs `step` as a trial, and waits for its result.
-Status run_trial(const std::function<void()>& step, bool passes_without_fork);
+Status run_trial(const std::function<void()>& step, bool passes_without_fork,
+                 std::chrono::seconds timeout = kMaxTrialDuration);
 
 }  // namespace clustermap::client

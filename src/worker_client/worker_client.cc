@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ctime>
 
 #include "base/backoff.h"
 #include "net/shared_epoch_sender.h"
+#include "os/stall_detector.h"
 #include "protocol/framing.h"
 #include "worker_client/zygote_process.h"
 
@@ -22,26 +22,6 @@ constexpr int kDiscardCheckCount = 3;
 constexpr size_t kMaxQueuedBytes = 512 << 20;
 constexpr Backoff kStartBackoff{50ms, 1s};
 
-// Detects a process that has work and consumes no CPU time.
-class StallDetector {
- public:
-  // Call once per kCheckInterval.
-  bool is_stalled(pid_t process_id, bool has_work) {
-    timespec time{};
-    clockid_t clock{};
-    const bool is_measured =
-        has_work && process_id > 0 && clock_getcpuclockid(process_id, &clock) == 0 && clock_gettime(clock, &time) == 0;
-    const auto cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-    idle_check_count_ = is_measured && cpu_time == cpu_time_ ? idle_check_count_ + 1 : 0;
-    cpu_time_ = cpu_time;
-    return idle_check_count_ >= kStallCheckCount;
-  }
-
- private:
-  std::chrono::nanoseconds cpu_time_{};
-  int idle_check_count_ = 0;
-};
-
 struct Executor {
   net::ConnectionPtr connection;
   pid_t process_id = 0;  // 0 until it has started.
@@ -50,7 +30,7 @@ struct Executor {
   int discard_check_count = 0;
   net::SharedEpochSender epoch_sender;
   bool has_current_records = false;
-  StallDetector stall_detector;
+  os::StallDetector stall_detector;
 };
 
 }  // namespace
@@ -117,9 +97,10 @@ struct WorkerClient::State {
     if (!zygote) return;
     const size_t queued_bytes = executor.connection->get_queued_bytes();
     const bool has_executor_work = queued_bytes > 0 || executor.unanswered_count > 0;
-    if (zygote_stall_detector.is_stalled(zygote->get_process_id(), executor.process_id == 0)) {
+    if (zygote_stall_detector.count_idle_checks(zygote->get_process_id(), executor.process_id == 0) >=
+        kStallCheckCount) {
       replace_zygote("stalled");
-    } else if (executor.stall_detector.is_stalled(executor.process_id, has_executor_work) ||
+    } else if (executor.stall_detector.count_idle_checks(executor.process_id, has_executor_work) >= kStallCheckCount ||
                queued_bytes > kMaxQueuedBytes) {
       replace_executor(Loss::kInterrupted, "stalled");
     } else if (executor.discarded_count > 0 && executor.process_id != 0 &&
@@ -152,7 +133,7 @@ struct WorkerClient::State {
   std::filesystem::path module_directory;
   Handlers handlers;
   std::optional<ZygoteProcess> zygote{};
-  StallDetector zygote_stall_detector{};
+  os::StallDetector zygote_stall_detector{};
   Executor executor{};
   net::Clock::duration start_delay{};
   StoreWriter store{};

@@ -10,7 +10,6 @@ import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Host
-from harness.known_issues import check_promise, mark_known_issue
 from harness.library import ClientError
 from harness.subscribers import create_daemon
 
@@ -44,18 +43,14 @@ def test_library_is_safe_during_exit_and_fork(cluster, open_client, key_file, pr
             assert subprocess.run(command, timeout=90).returncode == 0, f"agent_socket={agent_socket}"
 
 
-@pytest.mark.parametrize(
-    "was_interrupted", [False, pytest.param(True, marks=mark_known_issue("a trial forks on the calling thread"))]
-)
+@pytest.mark.parametrize("was_interrupted", [False, True])
 def test_start_after_an_interrupted_one_tolerates_a_fork_handler(
     cluster, open_client, key_file, tmp_path, was_interrupted
 ):
     if was_interrupted:
         (tmp_path / cluster.cluster_id / "indexing-newest").mkdir(parents=True)
     command = [BINARY_DIRECTORY / "fork-handler-client", cluster.client_config_file, key_file, tmp_path]
-    exit_status = subprocess.run(command, timeout=90).returncode
-    assert exit_status in (0, 1)
-    check_promise(exit_status == 0, "the pthread_atfork() handler ran on the thread that holds its mutex")
+    assert subprocess.run(command, timeout=90).returncode == 0
 
 
 def test_forked_child_keeps_neither_the_cache_lock_nor_the_session(cluster, open_client, tmp_path):

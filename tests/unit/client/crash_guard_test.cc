@@ -43,6 +43,50 @@ TEST(CrashGuardDeathTest, SkipsTheTrialOnlyIfTheProcessMayNeverFork) {
   EXPECT_EXIT(run_trial_without_fork(EAGAIN), testing::ExitedWithCode(1), "");
 }
 
+std::mutex allocator_mutex;
+std::mutex application_mutex;
+
+// Returns a step that needs a held lock, which only a pthread_atfork() handler releases in the child.
+std::function<void()> make_step_with_inherited_lock() {
+  allocator_mutex.lock();
+  pthread_atfork(nullptr, nullptr, [] { std::construct_at(&allocator_mutex); });
+  return [] { allocator_mutex.lock(); };
+}
+
+void lock_mutex_of_fork_handler() {
+  const auto unlock_mutex = [] { application_mutex.unlock(); };
+  pthread_atfork([] { application_mutex.lock(); }, unlock_mutex, unlock_mutex);
+  application_mutex.lock();
+}
+
+// Exits with 0 if the trial succeeds.
+[[noreturn]] void run_trial_under_mutex() {
+  alarm(30);
+  lock_mutex_of_fork_handler();
+  while (!run_trial([] {}, /*passes_without_fork=*/false)) {  // A child that gets no CPU time counts as stalled.
+  }
+  _exit(0);
+}
+
+TEST(CrashGuardDeathTest, TheCallerMayHoldTheMutexOfAForkHandler) {
+  EXPECT_EXIT(run_trial_under_mutex(), testing::ExitedWithCode(0), "");
+}
+
+// Exits with 0 if the trial is `unavailable` under the mutex, and succeeds after its release.
+[[noreturn]] void run_stalling_trial_under_mutex() {
+  alarm(30);
+  const std::function<void()> step = make_step_with_inherited_lock();
+  lock_mutex_of_fork_handler();
+  const Status status = run_trial(step, /*passes_without_fork=*/true, std::chrono::seconds(1));
+  if (status || status.error().code != ErrorCode::kUnavailable) _exit(1);
+  application_mutex.unlock();
+  _exit(run_trial(step, /*passes_without_fork=*/false) ? 0 : 2);
+}
+
+TEST(CrashGuardDeathTest, ATrialThatNeedsABlockedForkHandlerTimesOut) {
+  EXPECT_EXIT(run_stalling_trial_under_mutex(), testing::ExitedWithCode(0), "");
+}
+
 // Exits with 0 if a trial succeeds although a child of the application holds its pipe.
 [[noreturn]] void run_trial_with_concurrent_fork() {
   alarm(30);
@@ -53,7 +97,7 @@ TEST(CrashGuardDeathTest, SkipsTheTrialOnlyIfTheProcessMayNeverFork) {
     _exit(0);
   };
   pthread_atfork(fork_idle_child, nullptr, nullptr);
-  _exit(run_trial([] {}, /*passes_without_fork=*/false) ? 0 : 1);
+  _exit(run_trial(make_step_with_inherited_lock(), /*passes_without_fork=*/false) ? 0 : 1);
 }
 
 TEST(CrashGuardDeathTest, AConcurrentForkDoesNotBlockATrial) {
