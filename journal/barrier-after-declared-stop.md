@@ -33,24 +33,29 @@ were down before. A stale daemon must
 probe half of the fleet, not only the peers of its PGs. The rule binds the storage system, so one that was written for 0.4 keeps
 the gap.
 
-## A majority that is marked lost
+## A majority that is cut off has no fix
 
-Rule 11 lets a majority serve, so the barrier now applies the converse: while the unconfirmed down daemons are more than
-half, it does not take `mark-lost` for a stop. It reads only the records, so a restart changes nothing.
+The manual of 0.4 promises three things:
 
-Cost: after a majority is really destroyed, barriers fail until its lost daemons are replaced or removed. 0.4 needed only
-`mark-lost`. The count includes daemons that were stopped for other reasons and never removed.
+1. By peering, a stale map suffices, so I/O continues while the map service is down.
+2. A barrier waits for the up daemons, for 3 s after a process was marked down, replaced or removed, and for peering.
+   `mark-lost` ends the last wait.
+3. After a barrier, no PG accepts a forbidden request. The condition is that a daemon which was declared stopped has stopped.
 
-## What has no fix
+Without that condition, they contradict each other. Take a set M with a majority of the daemons and a whole acting set.
 
-`replace` and `remove` are still trusted, and so is the boot of enough new daemons to outnumber the old ones. The manual
-promises that a barrier waits at most 3 s for a replaced or removed process, and that by peering a stale map suffices.
+- Run A: the map service and the other daemons fail. By 1, M continues to serve the VM.
+- Run B: M is destroyed, and the operator fences the VM and declares M stopped. By 2, the barrier succeeds.
+- Run C: M and the VM are cut off, and the operator acts as in B.
 
-Take two runs. In one, a majority of the daemons is destroyed. In the other, they and the fenced VM are cut off from everything
-else. No message crosses in either, so the map service behaves the same in both, and after the removal the barrier
-must succeed in the first, or no VM could ever be fenced again. The daemons cannot tell the second run from a failure of the
-map service and of a minority of the daemons. A larger share only moves this limit, since all daemons can be cut off, and it
-lets fewer failures stop all I/O.
+In C, M receives the same messages as in A, and the map service the same as in B. So the barrier succeeds while M serves the
+fenced VM. Past acting sets are equal in B and C, so knowing them does not help. New or returning daemons change nothing either,
+since M never hears of them. A larger share in rule 11 only moves the limit, because all daemons can be cut off.
+
+Run C breaks the condition, so the three promises hold as written exactly if the barrier trusts the declaration.
+
+For a while, barriers distrusted `mark-lost` while most daemons were down. That closed run C for one of the three commands, and
+[broke promise 2](stopped-majority-blocked-barriers.md) for operators whose declaration was true. It is undone.
 
 | Option | Why not |
 | --- | --- |
@@ -72,6 +77,5 @@ A suspicion that a paused acting set serves again when it resumes after `mark-lo
 
 ## Test
 
-`tests/object_store/test_store_declared_stop.py`, whose removal of an isolated majority is expected to fail.
-`WaitsForALostProcessWhileTheUnconfirmedOnesAreAMajority` and
+`tests/object_store/test_store_declared_stop.py`, whose cases with an isolated majority are expected to fail.
 `OutlastsAProcessThatServesByPeeringAfterItIsDeclaredStopped` in `tests/unit/gateway/barrier_test.cc`.

@@ -2,26 +2,22 @@
 
 **Found by** a model testing the fix for [a majority that is marked lost](barrier-after-declared-stop.md).
 
-**Symptom.** An acting set of three was cut off and marked lost. The barrier succeeded, and the fenced instance wrote, if:
+**Symptom.** An acting set of three was cut off and declared stopped. The barrier succeeded, and the fenced instance wrote, if:
 
-1. Two more of the eight daemons confirmed the fence, and were then cut off with it.
-2. Three daemons that its stale map showed as down and out booted on the other side.
+1. Two more of the eight daemons confirmed the fence, and were then cut off with it, but stayed up.
+2. Those two got the declaration late. The barrier then succeeded at once. A model found this by reading the first fix.
 
-**Cause.** In the first case, the barrier counted each confirmation of the fence, which a relay keeps until the connection
-closes. Only a daemon that holds `lost_epoch` stops the lost process. In the second, that process needs three of the five daemons
-that its map counts, while the barrier counts all eight.
+**Cause.** The barrier counted each confirmation of the fence, which a relay keeps until the connection closes. Only a daemon that
+holds the declaration stops the process, and its earlier heartbeat answers last for 2 s more.
 
-**Fix.** Half of all daemons must hold `lost_epoch`. Until they do, every second query to the relays asks for that epoch.
+**First fix.** Half of all daemons had to hold `lost_epoch`. That missed the second case, `replace` and `remove`, and it
+[blocked barriers](stopped-majority-blocked-barriers.md).
 
-**Cost.** One more query if the barrier's epoch precedes `lost_epoch`. No format changes.
+**Fix.** After each declaration, every gateway polls the relays until all up daemons hold it. Barriers wait for that, and for 2 s
+more. Polling only during a barrier would delay the first one by 2 s, however old the declaration is.
 
-**What remains.** The second case is open, like the boot of new daemons. The barrier does not know which map a lost process holds.
-Counting only daemons that have been up since its boot would fail every barrier after a rolling restart.
+**Cost.** A few relay queries for each declaration, and one per second while an up daemon lacks it. No format changes.
 
-Barriers also fail after a majority has really stopped and one of its daemons is marked lost, although release 0.4 needed only
-`mark-lost`. Retired daemons count toward that majority until they are removed. Omitting those that shut down cleanly is unsafe,
-by reading: one may have restarted inside the partition, where it answers heartbeats without a boot. The check stays, because
-without it the barrier gives a wrong answer.
-
-**Test.** `test_barrier_fails_if_daemons_join_a_lost_minority_after_they_confirmed_the_fence` in
-`tests/object_store/test_store_declared_stop.py`. The two tests after it are expected to fail.
+**Tests.** `test_barrier_fails_if_daemons_join_a_lost_minority_after_they_confirmed_the_fence` and
+`test_barrier_outlasts_the_heartbeat_answers_of_daemons_that_get_the_declaration_late` in
+`tests/object_store/test_store_declared_stop.py`.

@@ -13,11 +13,8 @@ Barrier::Barrier(const DaemonProcesses& processes, feed::TimePoint now)
   update_processes();
 }
 
-void Barrier::record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now,
-                                  EpochNumber held_epoch) {
-  const auto [confirmation, is_new] = confirmed_ids_.try_emplace({id, instance_id});
-  confirmation->second = std::max(confirmation->second, held_epoch);
-  if (!is_new) return;
+void Barrier::record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now) {
+  if (!confirmed_ids_.emplace(id, instance_id).second) return;
   stopping_processes_.erase({id, instance_id});
   const auto entry = pending_instances_.find(id);
   if (entry == pending_instances_.end() || entry->second != instance_id) return;
@@ -56,7 +53,7 @@ feed::TimePoint Barrier::get_stop_time() const {
 }
 
 std::set<DaemonId> Barrier::list_stopping_daemons() const {
-  std::set<DaemonId> ids;
+  std::set<DaemonId> ids = list_declared_daemons();
   for (const auto& [id, process] : stopping_processes_) ids.insert(process.id);
   return ids;
 }
@@ -83,24 +80,16 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
   return query;
 }
 
-std::set<DaemonId> Barrier::list_isolated_lost_daemons() const {
-  std::set<DaemonId> lost_ids;
-  const std::map<DaemonId, Process>& processes = processes_.get_latest();
-  for (const auto& [id, process] : processes) {
-    if (process.is_marked_lost && !confirmed_ids_.contains({id, process.instance_id})) lost_ids.insert(id);
+std::set<DaemonId> Barrier::list_declared_daemons() const {
+  std::set<DaemonId> ids;
+  for (const Process& process : processes_.get_pending_declarations().processes) {
+    if (!confirmed_ids_.contains({process.id, process.instance_id})) ids.insert(process.id);
   }
-  if (lost_ids.empty()) return lost_ids;
-  std::vector<EpochNumber> held_epochs;
-  held_epochs.reserve(processes.size());
-  for (const auto& [id, process] : processes) {
-    const auto confirmation = confirmed_ids_.find({id, process.instance_id});
-    const EpochNumber held_epoch = confirmation == confirmed_ids_.end() ? EpochNumber{0} : confirmation->second;
-    held_epochs.push_back(pending_instances_.contains(id) ? EpochNumber{UINT64_MAX} : held_epoch);
-  }
-  const auto median = held_epochs.begin() + std::ssize(held_epochs) / 2;
-  std::ranges::nth_element(held_epochs, median);
-  std::erase_if(lost_ids, [&](DaemonId id) { return processes.at(id).lost_epoch <= *median; });
-  return lost_ids;
+  return ids;
+}
+
+std::set<DaemonId> Barrier::list_daemons_without_declaration() const {
+  return list_declared_daemons().empty() ? std::set<DaemonId>() : processes_.get_pending_declarations().lagging_ids;
 }
 
 }  // namespace clustermap::gateway

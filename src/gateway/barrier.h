@@ -17,15 +17,14 @@ namespace clustermap::gateway {
 //    process may be cut off with its whole acting set, and the current map does not tell which PGs that set had.
 //    A PG is exempt if the controller knows its acting sets since it last peered, and each has no such process, or has
 //    a confirmed one whose earlier leases have expired.
-// 4. For each unconfirmed process that is marked lost, half of all processes hold the epoch of that mark. Otherwise a
-//    majority may be cut off without it, and then no peer tells that process to stop.
+// 4. Every up daemon holds the epoch in which an operator declared an unconfirmed process stopped, and its earlier
+//    heartbeat answers have expired. Down daemons do not count, because they may never run again.
 class Barrier {
  public:
   // The epoch is chosen before `now`. `processes` must outlive the barrier.
   Barrier(const DaemonProcesses& processes, feed::TimePoint now);
 
-  void record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now,
-                           EpochNumber held_epoch = 0);
+  void record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now);
   // Takes the changes of `processes`. Call it at intervals below DaemonProcesses::kStopDelay.
   void update_processes();
 
@@ -39,19 +38,22 @@ class Barrier {
   pb::ControllerQuery::Peering make_peering_query(const RecordReader& records) const;
   // From then on, no primary has a lease that a pending daemon granted before its confirmation.
   feed::TimePoint get_lease_expiry_time() const { return confirmation_time_ + DaemonProcesses::kStopDelay; }
-  // Condition 4 holds if the result is empty and condition 1 holds.
-  std::set<DaemonId> list_isolated_lost_daemons() const;
+  // Condition 4 holds from get_stop_time() if the result is empty.
+  std::set<DaemonId> list_daemons_without_declaration() const;
 
  private:
   using Process = DaemonProcesses::Process;
   using ProcessId = std::pair<DaemonId, std::string>;
+
+  // The daemons of the unconfirmed processes whose declaration is pending.
+  std::set<DaemonId> list_declared_daemons() const;
 
   const DaemonProcesses& processes_;
   const feed::TimePoint start_time_;
   feed::TimePoint confirmation_time_;  // The latest of a daemon that was pending.
   std::map<DaemonId, std::string> pending_instances_;
   std::map<ProcessId, Process> stopping_processes_;
-  std::map<ProcessId, EpochNumber> confirmed_ids_;  // With the highest epoch that each has confirmed.
+  std::set<ProcessId> confirmed_ids_;
   std::set<DaemonId> confirmed_pending_ids_;
 };
 

@@ -2,8 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include <set>
-
 #include "map/keys.h"
 #include "map/serving.h"
 #include "map/withdrawal.h"
@@ -31,6 +29,7 @@ void DaemonProcesses::handle_snapshot(const EpochState& state, feed::TimePoint n
   // The skipped epochs may have booted a daemon and marked it down again.
   for (auto& [id, process] : latest_) process.down_epoch = state.epoch;
   if (!latest_.empty()) gap_time_ = now;
+  update_declarations(now);
 }
 
 void DaemonProcesses::handle_delta(const EpochState& state, const pb::EpochDelta& delta, feed::TimePoint now) {
@@ -38,6 +37,37 @@ void DaemonProcesses::handle_delta(const EpochState& state, const pb::EpochDelta
   for (const pb::Write& write : delta.writes()) {
     if (const std::optional<DaemonId> id = parse_daemon_key(write.key())) update_daemon(state, *id, now);
   }
+  update_declarations(now);
+}
+
+void DaemonProcesses::record_held_epochs(const pb::RelayAnswer& answer, feed::TimePoint now) {
+  for (const pb::RelayAnswer::Session& session : answer.sessions()) {
+    const auto id = declarations_.lagging_ids.find(session.daemon_id());
+    if (id != declarations_.lagging_ids.end() && session.epoch() >= declarations_.epoch &&
+        session.instance_id() == latest_.at(*id).instance_id)
+      declarations_.lagging_ids.erase(id);
+  }
+  update_declarations(now);
+}
+
+void DaemonProcesses::add_declaration(const Process& process, EpochNumber epoch) {
+  declarations_.processes.emplace_back(process).is_declared_stopped = true;
+  declarations_.epoch = std::max(declarations_.epoch, epoch);
+  has_new_declaration_ = true;
+}
+
+void DaemonProcesses::update_declarations(feed::TimePoint now) {
+  if (std::exchange(has_new_declaration_, false)) {
+    for (const auto& [id, process] : latest_) {
+      if (process.is_up) declarations_.lagging_ids.insert(id);
+    }
+  }
+  if (!declarations_.lagging_ids.empty()) return;
+  for (Process& process : declarations_.processes) {
+    process.down_time = std::max(process.down_time, now + kAnswerLifetime - kStopDelay);
+    recently_down_.push_back(std::move(process));
+  }
+  declarations_ = {};
 }
 
 // A record that does not decode counts as absent, as it does in placement.
@@ -48,11 +78,16 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   const bool is_declared_stopped =
       process.may_serve_stale_map && (!is_same_process || map::is_declared_stopped(*daemon));
   const bool is_marked_down = process.is_up && !(is_same_process && daemon->up());
-  if (is_marked_down) process.down_epoch = state.epoch;
+  if (is_marked_down) {
+    process.down_epoch = state.epoch;
+    declarations_.lagging_ids.erase(id);
+  }
   if (is_marked_down || is_declared_stopped) {
     process.down_time = now;
     recently_down_.emplace_back(process).is_declared_stopped = is_declared_stopped;
   }
+  if (is_declared_stopped && (daemon == nullptr || map::is_declared_stopped(*daemon)))
+    add_declaration(process, state.epoch);
   if (daemon == nullptr || (!daemon->up() && daemon->up_from_epoch() == 0)) {
     latest_.erase(id);
     return;
@@ -60,9 +95,10 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   process.instance_id = map::to_view(daemon->instance_id());
   process.is_up = daemon->up();
   process.may_serve_stale_map = map::may_serve_stale_map(*daemon);
-  process.is_marked_lost = daemon->serves_by_peering() && daemon->down_reason() != fb::DownReason::Shutdown &&
-                           !process.instance_id.empty() && map::is_declared_stopped(*daemon);
-  process.lost_epoch = daemon->lost_epoch();
+  // A snapshot shows a process that was marked lost in a skipped epoch.
+  if (!is_same_process && daemon->serves_by_peering() && daemon->down_reason() != fb::DownReason::Shutdown &&
+      !process.instance_id.empty() && map::is_declared_stopped(*daemon))
+    add_declaration(process, daemon->lost_epoch());
   const std::vector<std::string_view> device_classes = map::list_data_classes(*daemon);
   process.device_classes.assign(device_classes.begin(), device_classes.end());
 }

@@ -2,9 +2,10 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "feed/freshness.h"
-#include "protocol/epoch.pb.h"
+#include "protocol/relay_control.pb.h"
 #include "records/epoch_state.h"
 
 namespace clustermap::gateway {
@@ -15,6 +16,8 @@ class DaemonProcesses {
  public:
   // The freshness bound and the longest read lease, with a margin for the drift between clocks.
   static constexpr feed::Duration kStopDelay = feed::kMaxFreshAge * 101 / 100;
+  // For this long, the answers to its heartbeats let a process serve a stale map. It has the same margin.
+  static constexpr feed::Duration kAnswerLifetime = std::chrono::milliseconds(2020);
 
   struct Process {
     DaemonId id = 0;
@@ -25,13 +28,20 @@ class DaemonProcesses {
     EpochNumber down_epoch = 0;                 // Not before the one that marked it down.
     feed::TimePoint down_time{};
     bool is_declared_stopped = false;  // It could serve a stale map until `down_time`.
-    bool is_marked_lost = false;       // It served by peering until then, and had not shut down.
-    EpochNumber lost_epoch = 0;
+  };
+
+  // The marks as lost, replacements and removals of processes that serve by peering, until every up daemon holds them.
+  struct PendingDeclarations {
+    std::vector<Process> processes;
+    EpochNumber epoch = 0;           // Of the latest one.
+    std::set<DaemonId> lagging_ids;  // The up daemons that have not confirmed `epoch`.
   };
 
   void handle_snapshot(const EpochState& state, feed::TimePoint now);
   // `state` includes `delta`.
   void handle_delta(const EpochState& state, const pb::EpochDelta& delta, feed::TimePoint now);
+  // `answer` is to a query with any `barrier_epoch`.
+  void record_held_epochs(const pb::RelayAnswer& answer, feed::TimePoint now);
 
   // The latest process of each daemon that has booted.
   const std::map<DaemonId, Process>& get_latest() const { return latest_; }
@@ -39,13 +49,18 @@ class DaemonProcesses {
   const std::deque<Process>& get_recently_down() const { return recently_down_; }
   // Processes that went down before this time may be missing from get_recently_down().
   feed::TimePoint get_gap_time() const { return gap_time_; }
+  const PendingDeclarations& get_pending_declarations() const { return declarations_; }
 
  private:
   void update_daemon(const EpochState& state, DaemonId id, feed::TimePoint now);
+  void add_declaration(const Process& process, EpochNumber epoch);
+  void update_declarations(feed::TimePoint now);
 
   std::map<DaemonId, Process> latest_;
   std::deque<Process> recently_down_;
   feed::TimePoint gap_time_{};
+  PendingDeclarations declarations_;
+  bool has_new_declaration_ = false;
 };
 
 }  // namespace clustermap::gateway

@@ -9,7 +9,7 @@ namespace clustermap::gateway {
 
 using namespace std::chrono_literals;
 
-constexpr Backoff kRepeatBackoff{5ms, 160ms};
+constexpr auto kFirstRepeatInterval = 5ms;
 // Each query makes every relay send its sessions through the replicas.
 constexpr size_t kMaxQueryCount = 128;
 constexpr ptrdiff_t kMaxPrincipalQueryCount = 64;
@@ -42,7 +42,7 @@ Status RelayQueries::start_query(const std::string& principal, pb::RelayQuery qu
   entry.principal = principal;
   entry.message = std::move(query);
   entry.collector = std::move(collector);
-  repeat_query(entry, kRepeatBackoff.initial);
+  repeat_query(entry, kFirstRepeatInterval);
   return {};
 }
 
@@ -134,8 +134,9 @@ void RelayQueries::repeat_query(Query& query, net::Clock::duration interval) {
   }
   query.collector->update_query(query.message);
   send_query(query.message);
-  query.timer.start_once(interval,
-                         [this, &query, interval] { repeat_query(query, kRepeatBackoff.get_next_delay(interval)); });
+  const auto next_interval =
+      Backoff{kFirstRepeatInterval, query.collector->get_max_interval()}.get_next_delay(interval);
+  query.timer.start_once(interval, [this, &query, next_interval] { repeat_query(query, next_interval); });
 }
 
 void RelayQueries::send_query(const pb::RelayQuery& query) {

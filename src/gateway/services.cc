@@ -35,12 +35,14 @@ ReplicaClient::Handlers make_replica_handlers(Services& services) {
   ReplicaClient::Handlers handlers;
   handlers.on_snapshot = [&services] {
     services.daemon_processes.handle_snapshot(services.replica.get_state(), os::BootClock::now());
+    services.declaration_poller.start_poll();
     services.pool_history.handle_snapshot();
     services.workers.reload_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);
   };
   handlers.on_update = [&services](const pb::StateUpdate& update) {
     services.daemon_processes.handle_delta(services.replica.get_state(), update.delta(), os::BootClock::now());
+    services.declaration_poller.start_poll();
     services.pool_history.handle_delta(update.delta());
     services.workers.refresh_records();
     services.epoch_waiters.notify_waiters(services.replica.get_state().epoch);

@@ -3,6 +3,7 @@
 #include "base/token_bucket.h"
 #include "gateway/controller_queries.h"
 #include "gateway/daemon_processes.h"
+#include "gateway/declaration_poller.h"
 #include "gateway/epoch_waiters.h"
 #include "gateway/health.h"
 #include "gateway/history_reader.h"
@@ -37,6 +38,7 @@ struct Services {
   Submitter submitter;
   FaultTracker faults;
   RelayQueries relays;
+  DeclarationPoller declaration_poller{daemon_processes, relays};
   ControllerQueries controller;
   HealthMonitor health;
   EpochWaiters epoch_waiters;

@@ -42,8 +42,9 @@ def stop_unrelated_daemons(store, acting_daemons, daemon_count):
         ("daemon.remove", "running"),
         ("daemon.mark_lost", "restarted"),
         ("daemon.mark_lost", "unreachable"),
-        ("daemon.replace", "unreachable_or_down"),
+        ("daemon.mark_lost", "unreachable_or_down"),
         ("daemon.replace", "unknown_address"),
+        pytest.param("daemon.mark_lost", "isolated_majority", marks=MAJORITY_ISOLATION),
         pytest.param("daemon.remove", "isolated_majority", marks=MAJORITY_ISOLATION),
     ],
 )
@@ -75,24 +76,25 @@ def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster,
             check_promise(primary.write_object(NAME, "fenced") != {"result": {}}, "the fenced instance wrote")
 
 
-def test_barrier_fails_until_a_majority_that_is_marked_lost_is_removed(create_cluster):
+@pytest.mark.parametrize("command_type", ["daemon.mark_lost", "daemon.remove"])
+def test_barrier_outlasts_the_heartbeat_answers_of_daemons_that_get_the_declaration_late(create_cluster, command_type):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
         primary, *_ = daemons = get_acting_daemons(store)
-        daemons += [daemon for daemon in store.daemons if daemon not in daemons][:2]
-        ids = {daemon.id for daemon in daemons}
+        lagging_daemons = [daemon for daemon in store.daemons if daemon not in daemons][:2]
         with cut_off_from_map(daemons):
-            store.network.isolate_daemons(ids)
+            store.network.isolate_daemons({daemon.id for daemon in daemons + lagging_daemons})
             epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
             mark_daemons(store, "daemon.mark_down", daemons)
-            mark_daemons(store, "daemon.mark_lost", daemons)
-            barrier = request_barrier(store, epoch, 5000)
-            assert not barrier["reached"] and barrier["unconfirmed_down_daemons"] == sorted(ids)
-            write_until_acknowledged(primary, "fenced")
-            for daemon in daemons:
-                daemon.kill()
-            mark_daemons(store, "daemon.remove", daemons)
+            wait_until(lambda: not request_barrier(store, epoch, 500)["pending_daemons"], "the confirmations")
+            with cut_off_from_map(lagging_daemons):
+                last_epoch = mark_daemons(store, command_type, daemons)
+                assert not request_barrier(store, epoch, 4000)["reached"]
+                write_until_acknowledged(primary, "fenced")
+            wait_until(lambda: not request_barrier(store, last_epoch, 100)["pending_daemons"], "the declaration")
+            store.network.isolate_daemons({daemon.id for daemon in daemons})
             assert request_barrier(store, epoch, 50_000)["reached"]
+            assert primary.write_object(NAME, "fenced") != {"result": {}}
 
 
 def test_barrier_fails_if_daemons_join_a_lost_minority_after_they_confirmed_the_fence(create_cluster):
@@ -112,7 +114,7 @@ def test_barrier_fails_if_daemons_join_a_lost_minority_after_they_confirmed_the_
             assert request_barrier(store, epoch, 50_000)["reached"]
 
 
-@mark_known_issue("the barrier counts daemons that are down and out in the stale map of the lost processes")
+@MAJORITY_ISOLATION
 def test_lost_acting_set_stops_although_daemons_that_were_out_have_returned(create_cluster):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
@@ -131,7 +133,6 @@ def test_lost_acting_set_stops_although_daemons_that_were_out_have_returned(crea
             check_promise(not (is_reached and has_written), "the fenced instance wrote")
 
 
-@mark_known_issue("the barrier cannot tell a stopped majority from one that is cut off")
 def test_barrier_succeeds_after_a_stopped_majority_is_marked_lost(create_cluster):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"])
@@ -141,4 +142,4 @@ def test_barrier_succeeds_after_a_stopped_majority_is_marked_lost(create_cluster
         mark_daemons(store, "daemon.mark_down", daemons)
         mark_daemons(store, "daemon.mark_lost", daemons)
         epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
-        check_promise(request_barrier(store, epoch, 4000)["reached"], "the barrier timed out")
+        assert request_barrier(store, epoch, 50_000)["reached"]

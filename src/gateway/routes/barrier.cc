@@ -23,22 +23,13 @@ class BarrierCollector final : public RelayQueries::Collector {
   bool add_answer(const RelayQueries::ProcessId& /*process_id*/, const pb::RelayAnswer& answer) override {
     const feed::TimePoint now = os::BootClock::now();
     for (const pb::RelayAnswer::Session& session : answer.sessions()) {
-      barrier_.record_confirmation(session.daemon_id(), session.instance_id(), now, session.epoch());
+      barrier_.record_confirmation(session.daemon_id(), session.instance_id(), now);
     }
+    services_.daemon_processes.record_held_epochs(answer, now);
     return !barrier_.has_pending_daemons() && try_respond(/*has_timed_out=*/false);
   }
 
   bool check_completion(net::Clock::duration elapsed_time) override { return try_respond(elapsed_time >= timeout_); }
-
-  // A relay names only the daemons that hold the queried epoch, so a later `lost_epoch` alternates with `epoch_`.
-  void update_query(pb::RelayQuery& query) override {
-    EpochNumber epoch = epoch_;
-    if (transmission_count_++ % 2 == 1) {
-      for (const DaemonId id : barrier_.list_isolated_lost_daemons())
-        epoch = std::max(epoch, services_.daemon_processes.get_latest().at(id).lost_epoch);
-    }
-    query.set_barrier_epoch(epoch);
-  }
 
  private:
   // The controller's latest answer. Its callback may outlive the collector.
@@ -52,13 +43,13 @@ class BarrierCollector final : public RelayQueries::Collector {
     barrier_.update_processes();
     const std::string obstacle = find_obstacle();
     if (!obstacle.empty() && !has_timed_out) return false;
-    std::set<DaemonId> down_ids = barrier_.list_stopping_daemons();
-    down_ids.merge(barrier_.list_isolated_lost_daemons());
+    std::set<DaemonId> pending_ids = barrier_.list_pending_daemons();
+    pending_ids.merge(barrier_.list_daemons_without_declaration());
     Json body = describe_state(services_.replica.get_state(), false);
     body.update({{"barrier_epoch", epoch_},
                  {"reached", obstacle.empty()},
-                 {"pending_daemons", barrier_.list_pending_daemons()},
-                 {"unconfirmed_down_daemons", down_ids},
+                 {"pending_daemons", pending_ids},
+                 {"unconfirmed_down_daemons", barrier_.list_stopping_daemons()},
                  {"pending_pgs", Json::array()}});
     if (!obstacle.empty()) {
       for (const UnpeeredPgs::Pg& pg :
@@ -80,11 +71,9 @@ class BarrierCollector final : public RelayQueries::Collector {
       return fmt::format("{} up daemons did not confirm it", barrier_.list_pending_daemons().size());
     }
     if (std::string obstacle = check_peering(); !obstacle.empty()) return obstacle;
-    if (const size_t lost_count = barrier_.list_isolated_lost_daemons().size(); lost_count > 0) {
-      return fmt::format(
-          "most daemons are down or cut off, so {} that are marked lost may still serve with them; start half of all "
-          "daemons, remove the retired ones, or power off the lost ones and replace or remove them",
-          lost_count);
+    if (const size_t count = barrier_.list_daemons_without_declaration().size(); count > 0) {
+      return fmt::format("{} up daemons did not confirm epoch {}, which declares a daemon stopped", count,
+                         services_.daemon_processes.get_pending_declarations().epoch);
     }
     if (os::BootClock::now() >= barrier_.get_stop_time()) return "";
     return "a process that was just marked down or replaced may serve for up to 3 s";
@@ -121,7 +110,6 @@ class BarrierCollector final : public RelayQueries::Collector {
   EpochNumber epoch_;
   std::chrono::milliseconds timeout_;
   Barrier barrier_;
-  size_t transmission_count_ = 0;
   std::shared_ptr<PeeringCheck> check_ = std::make_shared<PeeringCheck>();
 };
 

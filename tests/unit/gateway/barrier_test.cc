@@ -58,6 +58,19 @@ class BarrierTest : public testing::Test {
     });
   }
 
+  void mark_lost(uint32_t id) {
+    change_daemon(id, [this](fb::DaemonT& daemon) { daemon.lost_epoch = state.epoch; });
+  }
+
+  void record_held_epoch(uint32_t id, const std::string& instance_id, EpochNumber epoch) {
+    pb::RelayAnswer answer;
+    pb::RelayAnswer::Session& session = *answer.add_sessions();
+    session.set_daemon_id(id);
+    session.set_instance_id(instance_id);
+    session.set_epoch(epoch);
+    processes.record_held_epochs(answer, now);
+  }
+
   feed::TimePoint now{1h};
   EpochState state;
   std::map<uint32_t, fb::DaemonT> daemons;
@@ -120,25 +133,39 @@ TEST_F(BarrierTest, OutlastsAProcessThatServesByPeeringAfterItIsDeclaredStopped)
   EXPECT_LE(Barrier(processes, now).get_stop_time(), now);
 }
 
-TEST_F(BarrierTest, WaitsForALostProcessWhileTheUnconfirmedOnesAreAMajority) {
-  const auto list_lost_ids = [this] { return Barrier(processes, now).list_isolated_lost_daemons(); };
-  for (const uint32_t id : {0, 1, 2, 3}) boot_daemon(id, "a", /*serves_by_peering=*/true);
-  for (const uint32_t id : {0, 1}) mark_down(id);
-  change_daemon(0, [this](fb::DaemonT& daemon) { daemon.lost_epoch = state.epoch; });
-  EXPECT_THAT(list_lost_ids(), IsEmpty());
-  mark_down(2);
-  EXPECT_THAT(list_lost_ids(), ElementsAre(0));
+TEST_F(BarrierTest, WaitsUntilEveryUpDaemonHoldsTheLostEpoch) {
+  for (const uint32_t id : {0, 1, 2, 3, 4}) boot_daemon(id, "a", /*serves_by_peering=*/true);
+  for (const uint32_t id : {0, 1, 2}) mark_down(id);
+  mark_lost(0);
+  EXPECT_THAT(Barrier(processes, now).list_daemons_without_declaration(), ElementsAre(3, 4));
 
   processes = {};  // The gateway restarts.
   processes.handle_snapshot(state, now += 1h);
-  Barrier barrier(processes, now);
-  EXPECT_THAT(barrier.list_isolated_lost_daemons(), ElementsAre(0));
-  barrier.record_confirmation(2, "a", now, daemons[0].lost_epoch - 1);
-  EXPECT_THAT(barrier.list_isolated_lost_daemons(), ElementsAre(0));
-  barrier.record_confirmation(2, "a", now, daemons[0].lost_epoch);
-  EXPECT_THAT(barrier.list_isolated_lost_daemons(), IsEmpty());
+  const Barrier barrier(processes, now);
+  record_held_epoch(3, "a", daemons[0].lost_epoch - 1);
+  record_held_epoch(3, "other", daemons[0].lost_epoch);
+  EXPECT_THAT(barrier.list_daemons_without_declaration(), ElementsAre(3, 4));
+  EXPECT_THAT(barrier.list_stopping_daemons(), ElementsAre(0));
+  record_held_epoch(3, "a", daemons[0].lost_epoch);
+  EXPECT_THAT(barrier.list_daemons_without_declaration(), ElementsAre(4));
+
+  Barrier confirmed_barrier(processes, now);
+  confirmed_barrier.record_confirmation(0, "a", now);
+  EXPECT_THAT(confirmed_barrier.list_daemons_without_declaration(), IsEmpty());
+  mark_down(4);
+  EXPECT_THAT(barrier.list_daemons_without_declaration(), IsEmpty());
+}
+
+TEST_F(BarrierTest, OutlastsTheHeartbeatAnswersOfADaemonThatGotAReplacementLate) {
+  for (const uint32_t id : {0, 1}) boot_daemon(id, "a", /*serves_by_peering=*/true);
+  mark_down(0);
   change_daemon(0, [](fb::DaemonT& daemon) { daemon.instance_id.clear(); });
-  EXPECT_THAT(list_lost_ids(), IsEmpty());
+  now += 1min;
+  record_held_epoch(1, "a", state.epoch);
+  EXPECT_EQ(Barrier(processes, now).get_stop_time(), now + kStopDelay);
+  now += DaemonProcesses::kAnswerLifetime;
+  EXPECT_GE(Barrier(processes, now - 1ms).get_stop_time(), now);
+  EXPECT_LE(Barrier(processes, now).get_stop_time(), now);
 }
 
 TEST_F(BarrierTest, OutlastsADownProcessThatServesByPeeringAfterItsSuccessorBoots) {
