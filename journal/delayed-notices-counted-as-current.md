@@ -8,21 +8,23 @@ the same process's next boot. Any such notice also counted as a sign of life.
 
 **Cause.** The controller dated a notice by its arrival. Only status reports had an order, and only under one leader.
 
-**Fix.** A notice carries the time of its origin, which each hop converts to its own clock. The nonces of confirmation requests
-were already clock readings, so the least delayed one gives a connection's offset. Members' relays send readings to all
-controllers, so a new leader has the offsets. It ignores a notice that is over 3 s old, or older than its leadership. A notice
+**Fix.** A notice carries the time of its origin, which each hop converts to its own clock. The offsets come from
+[round trips](lasting-latency-hides-notice-age.md).
+The controller ignores a notice that is over 3 s old, or older than its leadership. A notice
 of release 0.4 is dated to the start of a stall of its receiver, or of the agent or relay that passed it on. For shorter
 delays, failure reports have a sequence and a shutdown names its boot.
 
 **Rejected.** Wall clocks would silence a daemon with a wrong clock. Stall detection alone misses delays in the network and
 in the replicas.
 
-**Limits.** A delay is not seen in a member of 0.4, in the network next to a library of 0.4, or between a member's relay and a
-controller that has received no timely reading from it, as after the controller's restart. The last two have expected failures.
-See also [a lasting latency](lasting-latency-hides-notice-age.md).
+**What release 0.4 prevents.** A delay is not seen in a member of 0.4, or in the network next to a library of 0.4. Take one run in
+which a daemon of 0.4 sends a report at time 0 that is delayed by 10 s, and one in which it sends the same report at time 10.
+The notice has no time, and the protocol of 0.4 permits any nonces at any intervals. The first process of 0.5 thus receives the
+same bytes at the same times. It must count the second report, or no guard would pass during an upgrade, so it counts the first.
+A newer daemon's `origin_time_ns` passes through a member of 0.4, but that member answers no probe and returns no clock, so no
+round trip bounds it. Both cases have expected failures.
 
-**Cost.** 9 bytes in each notice, and one message per second from each relay process with daemons to each member. After a
-sender's clock has stopped for over 3 s, its notices are ignored for up to 10 s.
+**Cost.** 9 bytes in each notice. After a sender's clock has stopped for over 3 s, its notices are ignored until the next round trip.
 
 **Test.** `tests/integration/test_delayed_notices.py`, `tests/unit/feed/notice_age_test.cc`,
 `Liveness.IgnoresAFailureReportThatItsWithdrawalHasOvertaken` and `Liveness.ShutdownNoticeDoesNotEndALaterBootOfTheSameProcess`.

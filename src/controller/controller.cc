@@ -100,26 +100,28 @@ class Controller {
     status_.add_epoch(changed_keys, get_service_time());
   }
 
+  void add_notice(feed::TimePoint now, const pb::DaemonNoticeBatch::Entry& entry, feed::TimePoint origin_time) {
+    // The previous leader may have received a newer notice than one from before `leadership_start_time_`.
+    if (origin_time < std::max(now - feed::kMaxNoticeAge, leadership_start_time_)) {
+      // An old notice adds no evidence, but still ends the evidence that it retracts.
+      tracker_.add_late_notice(entry, get_service_time());
+      status_.remove_contradicted_reports(entry);
+      return;
+    }
+    tracker_.add_notice(entry, get_service_time());
+    sources_.add_notice(records_, entry);
+    status_.add_notice(entry, get_service_time() - std::chrono::duration_cast<ServiceTime>(now - origin_time));
+    peering_.add_notice(entry, get_service_time());
+  }
+
   void add_notices(const pb::RoutedMessage& message) {
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
     const feed::TimePoint now = os::BootClock::now();
-    const feed::SenderClock* clock =
-        batch.clock_ns() == 0 ? nullptr : &relay_clocks_.add_reading(message.source(), batch.clock_ns(), now);
-    for (const auto& entry : batch.entries()) {
-      const feed::TimePoint origin_time =
-          clock == nullptr ? now : clock->convert_time(entry.notice().origin_time_ns(), now);
-      // The previous leader may have received a newer notice than one from before `leadership_start_time_`.
-      if (origin_time < std::max(now - feed::kMaxNoticeAge, leadership_start_time_)) {
-        // An old notice adds no evidence, but still ends the evidence that it retracts.
-        tracker_.apply_withdrawal(entry, get_service_time());
-        status_.remove_contradicted_reports(entry);
-        continue;
-      }
-      tracker_.add_notice(entry, get_service_time());
-      sources_.add_notice(records_, entry);
-      status_.add_notice(entry, get_service_time() - std::chrono::duration_cast<ServiceTime>(now - origin_time));
-      peering_.add_notice(entry, get_service_time());
+    if (relay_clocks_.add_batch(message.source(), batch, now, std::bind_front(&Controller::add_notice, this, now))) {
+      pb::RelayQuery probe;
+      probe.set_clock_probe_ns(feed::encode_clock_reading(now));
+      replica_.send_routed_message(message.source(), pb::ROLE_RELAY, probe);
     }
     if (!batch.has_query() || !is_leading()) return;
     status_.answer_query(batch.query(), [this, source = message.source()](pb::ControllerAnswer answer) {

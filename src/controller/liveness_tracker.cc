@@ -39,6 +39,11 @@ constexpr int kMaxFlapDelayFactor = 32;
 // Longer than the wait for the next batch.
 constexpr std::chrono::seconds kNewFieldOmissionDuration{3};
 
+bool is_shutdown_of_boot(const pb::DaemonNotice& notice, const fb::Daemon& sender) {
+  const EpochNumber ended_boot_epoch = notice.shutdown_up_from_epoch();
+  return notice.shutdown() && (ended_boot_epoch == 0 || ended_boot_epoch == sender.up_from_epoch());
+}
+
 }  // namespace
 
 LivenessTracker::LivenessTracker(const RecordReader& records, const LivenessSettings& settings)
@@ -69,9 +74,20 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
                        timers.hang_detector.is_hung(timers.state_start, listening_start_, now);
   reports_.set_silent(sender->id(), is_hung);
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
-  const EpochNumber ended_boot_epoch = notice.shutdown_up_from_epoch();
-  if (notice.shutdown() && (ended_boot_epoch == 0 || ended_boot_epoch == sender->up_from_epoch()))
-    get_evidence(*sender).is_shutting_down = true;
+  timers.has_late_shutdown = false;
+  if (is_shutdown_of_boot(notice, *sender)) get_evidence(*sender).is_shutting_down = true;
+}
+
+void LivenessTracker::add_late_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
+  const fb::Daemon* sender = find_daemon(entry.daemon_id());
+  if (sender == nullptr || to_view(sender->public_key()) != entry.public_key() ||
+      to_view(sender->instance_id()) != entry.instance_id()) {
+    return;
+  }
+  if (entry.notice().failure_report().withdrawn()) add_failure_report(*sender, entry, now);
+  DaemonTimers& timers = get_timers(*sender, now);
+  timers.last_late_notice_time = now;
+  timers.has_late_shutdown = is_shutdown_of_boot(entry.notice(), *sender);
 }
 
 void LivenessTracker::add_failure_report(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry,
@@ -157,7 +173,8 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
 void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now) {
   const ServiceTime timeout = settings_.beacon_timeout;
   const auto get_silence = [&](const fb::Daemon* daemon) {
-    return now - std::max(listening_start_, get_timers(*daemon, now).last_beacon);
+    const DaemonTimers& timers = get_timers(*daemon, now);
+    return now - std::max({listening_start_, timers.last_beacon, timers.last_late_notice_time});
   };
   // If over a third of the daemons fall silent and no peer reports them, it is probably the map service that is cut
   // off.
@@ -170,7 +187,13 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
   held_silent_count_ = 0;
   for (const fb::Daemon* daemon : up_daemons) {
     const ServiceTime silence = get_silence(daemon);
-    if (silence >= kMissedBeaconAge) reports_.set_silent(daemon->id(), true);
+    if (silence >= kMissedBeaconAge) {
+      reports_.set_silent(daemon->id(), true);
+      // A daemon that has cancelled its shutdown would have sent another notice, perhaps to another leader.
+      const DaemonTimers& timers = get_timers(*daemon, now);
+      if (timers.has_late_shutdown && timers.last_late_notice_time >= listening_start_)
+        get_evidence(*daemon).is_shutting_down = true;
+    }
     if (silence < timeout) continue;
     const bool is_past_guards = silence >= kMaxGuardTimeouts * timeout;
     if (is_guarded && !is_past_guards && !reports_.is_reported(daemon->id())) {

@@ -29,15 +29,9 @@ class LivenessTracker {
   LivenessTracker(const RecordReader& records, const LivenessSettings& settings);
 
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
-  // For a notice that is too old for add_notice(). Ignores all but the withdrawal of a failure report.
-  void apply_withdrawal(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
-    if (!entry.notice().failure_report().withdrawn()) return;
-    const fb::Daemon* sender = find_daemon(entry.daemon_id());
-    if (sender != nullptr && map::to_view(sender->public_key()) == entry.public_key() &&
-        map::to_view(sender->instance_id()) == entry.instance_id()) {
-      add_failure_report(*sender, entry, now);
-    }
-  }
+  // For a notice that is too old for add_notice(). It restarts the beacon timeout, and can withdraw a failure report.
+  // A shutdown counts once the daemon has also missed a beacon.
+  void add_late_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   // For a member that is not the leader, and so receives no notices. Restarts the beacon timeouts.
   void clear_notices(ServiceTime now);
   // Returns whether the epoch that wrote `changed_keys` marked a daemon down for its peers' reports.
@@ -92,6 +86,8 @@ class LivenessTracker {
     ServiceTime last_boot_request_time{};
     HangDetector hang_detector{};
     uint64_t failure_report_sequence = 0;  // The highest that the daemon has sent.
+    ServiceTime last_late_notice_time{};   // Its arrival.
+    bool has_late_shutdown = false;        // It is the latest notice.
   };
 
   void add_failure_report(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);

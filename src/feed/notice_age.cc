@@ -8,30 +8,26 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kWindowDuration = 5s;
-constexpr Duration kMaxCountedGap = 1s;
+// Two clocks drift apart by at most 500 ppm between two readings.
+constexpr int kDriftDivisor = 2000;
 // An agent requests a confirmation at least every 1.7 s.
 constexpr Duration kMinStallDuration = 2s;
 constexpr Duration kBacklogDuration = 1s;
-
-// Limits the reading, so that no sum of a reading and an offset overflows.
-TimePoint decode_clock_reading(uint64_t clock_ns) { return TimePoint(Duration(std::min(clock_ns, uint64_t{1} << 62))); }
 
 }  // namespace
 
 uint64_t encode_clock_reading(TimePoint time) { return std::max<int64_t>(time.time_since_epoch().count(), 1); }
 
-void SenderClock::add_reading(uint64_t clock_ns, TimePoint now) {
-  window_duration_ += std::min(now - std::exchange(reading_time_, now), kMaxCountedGap);
-  if (window_duration_ >= kWindowDuration) {
-    window_duration_ = {};
-    previous_offset_ = std::exchange(offset_, Duration::max());
-  }
-  offset_ = std::min(offset_, now - decode_clock_reading(clock_ns));
+TimePoint decode_clock_reading(uint64_t clock_ns) { return TimePoint(Duration(std::min(clock_ns, uint64_t{1} << 62))); }
+
+void SenderClock::add_reading(uint64_t clock_ns, TimePoint earliest_time, TimePoint now) {
+  const TimePoint time = has_reading() ? std::max(earliest_time, convert_time(clock_ns, now)) : earliest_time;
+  offset_ = std::min(time, now) - decode_clock_reading(clock_ns);
+  reading_time_ = now;
 }
 
 TimePoint SenderClock::convert_time(uint64_t clock_ns, TimePoint now) const {
-  return std::min(now, decode_clock_reading(clock_ns) + std::min(offset_, previous_offset_));
+  return std::min(now, decode_clock_reading(clock_ns) + offset_ - (now - reading_time_) / kDriftDivisor);
 }
 
 void StallDetector::record_activity(TimePoint now) {

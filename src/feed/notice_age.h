@@ -10,21 +10,21 @@ inline constexpr Duration kMaxNoticeAge = std::chrono::seconds(3);
 
 // Never returns 0, which denotes an absent reading.
 uint64_t encode_clock_reading(TimePoint time);
+// Limits the reading, so that no sum of a reading and an offset overflows.
+TimePoint decode_clock_reading(uint64_t clock_ns);
 
-// Converts the times of one sender by its least delayed reading of the last 5 to 10 s. Older readings expire, because
-// a clock can stop, as in a frozen virtual machine. A gap between readings counts as at most 1 s of that period.
+// Converts the times of one sender to the earliest local times that its round trips permit. One-way readings could not
+// distinguish a lasting latency from a clock that has stopped, as in a frozen virtual machine.
 class SenderClock {
  public:
-  void add_reading(uint64_t clock_ns, TimePoint now);
+  // The sender read `clock_ns` at a local time between `earliest_time` and `now`.
+  void add_reading(uint64_t clock_ns, TimePoint earliest_time, TimePoint now);
   bool has_reading() const { return offset_ != Duration::max(); }
   // Requires has_reading(). The result is at most `now`.
   TimePoint convert_time(uint64_t clock_ns, TimePoint now) const;
 
  private:
-  // The minimum of the local time minus the reading, in the current window and in the previous one.
-  Duration offset_ = Duration::max();
-  Duration previous_offset_ = Duration::max();
-  Duration window_duration_{};
+  Duration offset_ = Duration::max();  // A lower bound of the local time minus the sender's, at `reading_time_`.
   TimePoint reading_time_;
 };
 

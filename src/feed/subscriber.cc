@@ -176,7 +176,7 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
   }
   if (event.has_confirmation()) {
     if (is_feeding) advance_confirmation(*event.mutable_confirmation());
-    return link.handle_confirmation(event.confirmation(), get_held());
+    return link.handle_confirmation(event.confirmation(), get_held(), now);
   }
   if (link.may_repeat_epochs() && (event.has_delta() || event.has_compressed_deltas()))
     return handle_repeatable_deltas(link, event, payload);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "feed/notice_age.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
@@ -83,7 +84,9 @@ void SubscriberLink::handle_chunk(TimePoint now) {
   chunk_time_ = now;
 }
 
-Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation, const EpochState& held) {
+Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation, const EpochState& held,
+                                           TimePoint now) {
+  if (confirmation.clock_ns() != 0) relay_clock_offset_ = decode_clock_reading(confirmation.clock_ns()) - now;
   if (confirmation.nonce() == barrier_nonce_) barrier_nonce_ = 0;
   if (!confirmation.has_age_us() || confirmation.hash().empty()) return {};
   if (confirmation.nonce() > static_cast<uint64_t>(request_time_.time_since_epoch().count())) return {};
@@ -128,6 +131,8 @@ pb::SubscriberRequest SubscriberLink::start_request(TimePoint barrier_time, cons
   pb::SubscriberRequest request;
   const uint64_t nonce = record_request(held, now);
   request.mutable_confirmation_request()->set_nonce(nonce);
+  if (relay_clock_offset_)
+    request.mutable_confirmation_request()->set_min_relay_clock_ns(encode_clock_reading(now + *relay_clock_offset_));
   if (needs_barrier(barrier_time) && (barrier_nonce_ == 0 || now >= barrier_request_time_ + kBarrierTimeout)) {
     request.mutable_confirmation_request()->set_barrier(true);
     barrier_nonce_ = nonce;

@@ -70,7 +70,7 @@ class SubscriberLink {
     expedite_request();
   }
   // These two return `hash_mismatch` if the relay has confirmed another hash for an epoch that the subscriber holds.
-  Status handle_confirmation(const pb::Confirmation& confirmation, const EpochState& held);
+  Status handle_confirmation(const pb::Confirmation& confirmation, const EpochState& held, TimePoint now);
   Status handle_epoch(const EpochState& held) {
     return freshness_.handle_epoch(held.epoch, held.hash) ? Status() : make_mismatch_error(held);
   }
@@ -117,7 +117,8 @@ class SubscriberLink {
   EpochNumber request_epoch_ = 0;
   EpochNumber previous_request_epoch_ = 0;
   TimePoint barrier_request_time_ = kNeverConfirmed;
-  uint64_t barrier_nonce_ = 0;  // Of the unanswered barrier request, or 0.
+  uint64_t barrier_nonce_ = 0;                  // Of the unanswered barrier request, or 0.
+  std::optional<Duration> relay_clock_offset_;  // A lower bound of the relay's clock minus the local one.
   net::Endpoint endpoint_;
 };
 

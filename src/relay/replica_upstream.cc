@@ -11,7 +11,6 @@ namespace clustermap::relay {
 namespace {
 
 constexpr std::chrono::milliseconds kNoticeBatchDelay(5);
-constexpr std::chrono::seconds kClockBroadcastInterval(1);
 constexpr int kMaxNoticeBatchEntries = 256;
 constexpr std::chrono::seconds kReleaseTimeout(1);
 constexpr size_t kMaxAgentQueryCount = 512;
@@ -36,8 +35,7 @@ ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config,
            .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
       instances_(loop, replica_),
       barrier_timer_(loop),
-      notice_timer_(loop),
-      clock_timer_(loop) {
+      notice_timer_(loop) {
   if (!config.canary_socket.empty()) {
     canary_.emplace(loop, config.canary_socket, std::bind_front(&ReplicaUpstream::handle_verdict, this));
     return;
@@ -101,10 +99,6 @@ void ReplicaUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler
 }
 
 void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) {
-  if (!std::exchange(has_forwarded_notice_, true)) {
-    broadcast_clock();
-    clock_timer_.start_periodic(kClockBroadcastInterval, [this] { broadcast_clock(); });
-  }
   pb::DaemonNoticeBatch::Entry& entry = *notices_.add_entries();
   entry.set_daemon_id(daemon.identity.daemon_id);
   entry.set_instance_id(daemon.identity.instance_id);
@@ -117,10 +111,11 @@ void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb
   if (notices_.entries_size() == kMaxNoticeBatchEntries) flush_notices();
 }
 
-void ReplicaUpstream::broadcast_clock() {
+void ReplicaUpstream::answer_clock_probe(const pb::RoutedMessage::Address& controller, uint64_t clock_probe_ns) {
   pb::DaemonNoticeBatch batch;
   batch.set_clock_ns(feed::encode_clock_reading(os::BootClock::now()));
-  replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_CONTROLLER, batch);
+  batch.set_clock_probe_ns(clock_probe_ns);
+  replica_.send_routed_message(controller, pb::ROLE_CONTROLLER, batch);
 }
 
 void ReplicaUpstream::flush_notices() {
@@ -153,6 +148,7 @@ void ReplicaUpstream::start_agent_query(const pb::RoutedMessage::Address& gatewa
 void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
   pb::RelayQuery query;
   if (!parse_message(message.payload(), query)) return;
+  if (query.clock_probe_ns() != 0) return answer_clock_probe(message.source(), query.clock_probe_ns());
   for (const uint32_t daemon_id : query.beacon_daemon_ids()) publisher_.request_beacon(daemon_id);
   if (!query.beacon_daemon_ids().empty()) return;
   if (query.has_agents()) return start_agent_query(message.source(), query);

@@ -45,7 +45,7 @@ class ReplicaUpstream final : public feed::Upstream {
   void handle_query(const pb::RoutedMessage& message);
   pb::RelayAnswer answer_query(const pb::RelayQuery& query);
   void flush_notices();
-  void broadcast_clock();
+  void answer_clock_probe(const pb::RoutedMessage::Address& controller, uint64_t clock_probe_ns);
 
   uint32_t member_process_count_;
   feed::Publisher& publisher_;
@@ -60,8 +60,6 @@ class ReplicaUpstream final : public feed::Upstream {
   net::Timer barrier_timer_;
   pb::DaemonNoticeBatch notices_;
   net::Timer notice_timer_;
-  bool has_forwarded_notice_ = false;
-  net::Timer clock_timer_;
   std::deque<AgentQuerySource> agent_queries_;  // The newest first.
 };
 

@@ -129,11 +129,16 @@ void ReplicaClient::send_routed_message(pb::RoutedMessage::Scope scope, pb::Proc
   send_routed_message(make_routed_message(scope, role, payload));
 }
 
+void ReplicaClient::send_routed_message(const pb::RoutedMessage::Address& destination, pb::ProcessRole role,
+                                        const google::protobuf::MessageLite& payload) {
+  pb::RoutedMessage message = make_routed_message(pb::RoutedMessage::CONNECTION, role, payload);
+  *message.mutable_destination() = destination;
+  send_routed_message(std::move(message));
+}
+
 void ReplicaClient::answer_gateway(const pb::RoutedMessage::Address& source,
                                    const google::protobuf::MessageLite& payload) {
-  pb::RoutedMessage message = make_routed_message(pb::RoutedMessage::CONNECTION, pb::ROLE_GATEWAY, payload);
-  *message.mutable_destination() = source;
-  send_routed_message(std::move(message));
+  send_routed_message(source, pb::ROLE_GATEWAY, payload);
 }
 
 void ReplicaClient::defer_trimming(EpochNumber oldest_needed_epoch) {

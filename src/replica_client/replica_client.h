@@ -65,6 +65,8 @@ class ReplicaClient {
   void send_routed_message(pb::RoutedMessage message);
   void send_routed_message(pb::RoutedMessage::Scope scope, pb::ProcessRole role,
                            const google::protobuf::MessageLite& payload);
+  void send_routed_message(const pb::RoutedMessage::Address& destination, pb::ProcessRole role,
+                           const google::protobuf::MessageLite& payload);
   // See ReplicaRequest.oldest_needed_epoch.
   void defer_trimming(EpochNumber oldest_needed_epoch);
   // Sends `payload` to the gateway at `source`.

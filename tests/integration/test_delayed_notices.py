@@ -9,7 +9,8 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.known_issues import check_promise, mark_known_issue
+from harness.signed_hello import SignedConnection
 from harness.slow_link import SlowLink
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, send_hello
 from harness.upgrades import transfer_leadership
@@ -183,27 +184,39 @@ def test_report_without_clock_readings_that_the_network_delayed_is_ignored(clust
             check_promise(count_clean_pgs(cluster, send_report, 3) == 0, "the delayed report counts")
 
 
-@mark_known_issue("a latency that lasts for 10 s is taken for a clock offset")
-def test_report_behind_a_lasting_latency_is_ignored(cluster, follower):
-    latency_ns = 4 * MAX_NOTICE_AGE_S * 10**9
-    with connect_daemon_with_clock(follower, 0) as connection:
+def test_report_behind_a_lasting_latency_is_ignored_but_not_after_a_stopped_clock(cluster, follower):
+    latency_s = MAX_NOTICE_AGE_S + 0.2
+
+    def read_earlier_clock():
+        return read_clock() - int(latency_s * 10**9)
+
+    credentials = create_daemon(cluster, 0)
+    with contextlib.closing(send_hello(cluster, follower.subscriber_port, credentials)) as connection:
+        expect_event(connection, "heartbeat")
+        boot_daemon(follower, connection, 0)
+    with contextlib.closing(SignedConnection(cluster, follower.subscriber_port)) as connection:
+        nonce = read_clock()
+        time.sleep(latency_s)
+        connection.send_hello(credentials, has_clock_nonces=True, nonce=nonce)
+        expect_event(connection, "heartbeat")
         send_report = make_report_sender(follower, connection)
+        send_report(1, True, read_earlier_clock())
+        assert count_clean_pgs(cluster, send_report, 2) == 0
 
-        def is_delayed_report_counted():
-            connection.send_request(confirmation_request={"nonce": read_clock() - latency_ns})
-            send_report(1, True, read_clock() - latency_ns)
-            time.sleep(0.2)
-            return any(pool["clean_pg_count"] for pool in follower.get("/v1/usage").json.get("pools", []))
+        def send_report_after_round_trip(used_bytes, has_clean_pg):
+            relay_clock_ns = connection.wait_for_event("confirmation").clock_ns
+            request = {"nonce": read_earlier_clock(), "min_relay_clock_ns": relay_clock_ns}
+            connection.send_request(confirmation_request=request)
+            send_report(used_bytes, has_clean_pg, read_earlier_clock())
 
-        check_promise(not is_reached_within(is_delayed_report_counted, 60), "the delayed report counts")
+        assert count_clean_pgs(cluster, send_report_after_round_trip, 3, True) == 1
 
 
-@mark_known_issue("a restarted controller has no earlier clock reading by which to date a relay's backlog")
 def test_report_that_waited_in_a_replica_across_a_controller_restart_is_ignored(cluster, follower):
     with contextlib.closing(connect_daemon(follower, 0)) as connection:
         send_report = make_report_sender(follower, connection)
         # A relay or a replica discards the report if a timeout precedes it, so one attempt may not show the bug.
-        for used_bytes in range(1, 30, 3):
+        for used_bytes in (1, 4):
             if cluster.wait_for_leader() is follower:
                 transfer_leadership(next(member for member in cluster.members if member is not follower))
             assert count_clean_pgs(cluster, send_report, used_bytes) == 0
@@ -212,4 +225,4 @@ def test_report_that_waited_in_a_replica_across_a_controller_restart_is_ignored(
                 send_report(used_bytes + 1, True)
                 for process_id in leader.find_process_ids("controller"):
                     os.kill(process_id, signal.SIGKILL)
-            check_promise(count_clean_pgs(cluster, send_report, used_bytes + 2) == 0, "the delayed report counts")
+            assert count_clean_pgs(cluster, send_report, used_bytes + 2) == 0

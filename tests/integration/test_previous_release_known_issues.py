@@ -13,9 +13,10 @@ from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise, mark_known_issue
-from harness.subscribers import boot_daemon, create_daemon, send_hello
+from harness.subscribers import boot_daemon, connect_daemon, create_daemon, send_hello
 from harness.tokens import create_token
 from harness.upgrades import replace_program, switch_module, transfer_leadership
+from test_delayed_notices import count_clean_pgs, delay_notices, make_report_sender
 from test_guard_upgrade import OLD_PROGRAM
 from test_import_resumption import UNSAFE_COMMAND, list_values, make_attributes, overwrite_attributes, write_commands
 from test_restricted_authority import AGENT_PUBLIC_KEY, connect_as_agent, enroll_agent, is_daemon_up, make_session
@@ -235,3 +236,15 @@ def test_agent_of_an_enroller_shuts_down_no_daemon_without_a_proof(cluster, is_f
         wait_until(lambda: agent.receive_event().HasField("disconnect") or not is_daemon_up(cluster), "an outcome")
     down_reason = member.get("/v1/daemons/0").json["item"].get("down_reason")
     check_promise(down_reason != "shutdown", "the agent shut down daemon 0 without a proof")
+
+
+@mark_known_issue("a member of release 0.4 forwards a notice without its age")
+@pytest.mark.parametrize("upgrading_cluster", ["new_leader"], indirect=True)
+def test_report_that_waited_in_a_paused_member_is_ignored(upgrading_cluster):
+    member = upgrading_cluster.members[1]
+    with contextlib.closing(connect_daemon(member, 0)) as connection:
+        send_report = make_report_sender(member, connection)
+        assert count_clean_pgs(upgrading_cluster, send_report, 1) == 0
+        with delay_notices(member.find_process_ids("relay")):
+            send_report(2, True)
+        check_promise(count_clean_pgs(upgrading_cluster, send_report, 3) == 0, "the delayed report counts")

@@ -55,6 +55,7 @@ struct Downstream {
   EpochNumber first_verified_epoch = 0;  // From this epoch on, what it holds is known to be the publisher's.
   size_t pending_past_epoch_count = 0;
   size_t pending_barrier_count = 0;
+  TimePoint greeting_time;
   TimePoint cursor_time;   // When it named its cached epoch.
   TimePoint request_time;  // Of its latest request of any kind.
   TimePoint confirmation_request_time;

@@ -124,6 +124,7 @@ Frame FrameSource::make_confirmation(const Downstream& downstream, uint64_t nonc
   confirmation.set_nonce(nonce);
   confirmation.set_epoch(history_.get_newest_epoch());
   confirmation.set_hash(*history_.find_hash(history_.get_newest_epoch()));
+  if (downstream.clock.has_reading()) confirmation.set_clock_ns(encode_clock_reading(context_.host.get_time()));
   // Without a confirmation after its hello, a downstream may have been fenced before it connected.
   if (confirmation_time_ >= downstream.hello_time) {
     const Duration age = request_time - std::min(request_time, confirmation_time_);

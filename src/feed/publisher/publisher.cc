@@ -51,6 +51,7 @@ Publisher::Publisher(PublisherSettings settings, PublisherHost& host, Upstream& 
 void Publisher::add_downstream(Downstream& downstream) {
   downstream.id = ++last_id_;
   downstream.connected_at_ms = context_.host.get_unix_time_ms();
+  downstream.greeting_time = context_.host.get_time();
   context_.downstreams.emplace(downstream.id, &downstream);
 
   pb::RelayEvent event;
@@ -112,7 +113,8 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   downstream.phase = Phase::kAuthorizing;
   downstream.hello_time = downstream.confirmation_request_time = context_.host.get_time();
   downstream.nonce = hello->nonce();
-  if (hello->has_clock_nonces()) downstream.clock.add_reading(hello->nonce(), downstream.hello_time);
+  if (hello->has_clock_nonces() && (downstream.identity.is_daemon() || downstream.identity.is_forwarder()))
+    downstream.clock.add_reading(hello->nonce(), downstream.greeting_time, downstream.hello_time);
   if (hello->nonce() != 0 && downstream.identity.is_forwarder())
     downstream.stall_detector.emplace().record_activity(downstream.hello_time);
   downstream.tier = hello->standby() ? Tier::kStandbys : get_active_tier(downstream);
@@ -201,7 +203,8 @@ void Publisher::accept_request(Downstream& downstream) {
 
 Status Publisher::request_confirmation(Downstream& downstream, const pb::ConfirmationRequest& request) {
   const TimePoint now = context_.host.get_time();
-  if (downstream.clock.has_reading()) downstream.clock.add_reading(request.nonce(), now);
+  if (downstream.clock.has_reading())
+    downstream.clock.add_reading(request.nonce(), decode_clock_reading(request.min_relay_clock_ns()), now);
   if (!request.barrier()) {
     if (std::exchange(downstream.nonce, request.nonce()) == 0) distributor_.request_deferred_service(downstream);
     downstream.confirmation_request_time = now;

@@ -148,6 +148,30 @@ TEST_F(Liveness, ShutdownNoticeDoesNotEndALaterBootOfTheSameProcess) {
   EXPECT_THAT(tracker.list_failures(now), IsEmpty());
 }
 
+TEST_F(Liveness, LateBeaconsPreventTheBeaconTimeout) {
+  auto entry = make_entry(0);
+  entry.mutable_notice()->set_beacon(true);
+  for (int count = 0; count < 40; ++count) {
+    tracker.add_late_notice(entry, now);
+    advance_time(10s, 1);
+  }
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  EXPECT_THAT(tracker.list_suspect_daemons(now).doubtful_ids, ElementsAre(0));
+}
+
+TEST_F(Liveness, LateShutdownCountsUnlessAnotherNoticeFollows) {
+  for (const DaemonId id : {0, 1}) {
+    auto entry = make_entry(id);
+    entry.mutable_notice()->set_shutdown(true);
+    tracker.add_late_notice(entry, now);
+  }
+  advance_time(5s, 2);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+  advance_time(1s, 1);
+  advance_time(20s, 2);
+  EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0,"reason":"shutdown")")));
+}
+
 TEST_F(Liveness, FailureNamesItsFirstReportersUnlessTheModuleRejectsThem) {
   daemons[0].features = 1;
   set_up_state(0, true);

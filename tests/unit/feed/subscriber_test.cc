@@ -27,6 +27,7 @@ class SubscriberTest : public testing::Test {
     for (const SubscriberEffect& effect : subscriber->take_effects()) {
       if (const auto* value = std::get_if<effect::OpenLink>(&effect)) newest_link_id = value->link_id;
       if (const auto* value = std::get_if<effect::SendHello>(&effect)) sent_hello = value->hello;
+      if (const auto* value = std::get_if<effect::SendRequest>(&effect)) sent_request = value->request;
       if (const auto* value = std::get_if<effect::ReportDisconnect>(&effect)) error = value->error;
       if (const auto* value = std::get_if<SubscriberStatus>(&effect)) status = *value;
     }
@@ -78,6 +79,7 @@ class SubscriberTest : public testing::Test {
   LinkId link_id = 0;  // The link on which events are received.
   LinkId newest_link_id = 0;
   pb::SubscriberHello sent_hello;
+  pb::SubscriberRequest sent_request;
   SubscriberStatus status;
   Error error;
 };
@@ -94,6 +96,15 @@ TEST_F(SubscriberTest, LeavesARelayThatConfirmsAnotherHash) {
   confirm_epoch("other");
   EXPECT_EQ(error.code, ErrorCode::kHashMismatch);
   EXPECT_EQ(status, SubscriberStatus());
+}
+
+TEST_F(SubscriberTest, RequestsCarryALowerBoundOfTheRelayClock) {
+  receive_greeting(2);
+  receive_heartbeat(2);
+  receive_event([&](auto& event) { event.mutable_confirmation()->set_clock_ns(sent_hello.nonce() + 777); });
+  advance_time(2s);
+  const pb::ConfirmationRequest& request = sent_request.confirmation_request();
+  EXPECT_EQ(request.min_relay_clock_ns(), request.nonce() + 777);
 }
 
 TEST_F(SubscriberTest, ASnapshotVoidsTheConfirmation) {

@@ -1,0 +1,15 @@
+# A delayed shutdown notice was lost
+
+**Found by** a model reading the [age limit of notices](delayed-notices-counted-as-current.md), which caused it.
+
+**Symptom.** A daemon's shutdown notice waited for over 3 s, and the daemon exited meanwhile. It stayed up until its peers
+reported it, or for the beacon timeout.
+
+**Cause.** The controller ignored the late notice, and nobody repeated it.
+
+**Fix.** A late shutdown counts once the daemon has sent nothing else for 13 s. Counting it at once would mark a daemon down that
+has cancelled its shutdown by a new boot request, which continues the same boot.
+
+**Cost.** None.
+
+**Test.** `Liveness.LateShutdownCountsUnlessAnotherNoticeFollows`.
