@@ -9,12 +9,11 @@ using namespace std::chrono_literals;
 
 constexpr auto kJobTimeout = 10s;
 constexpr auto kBackoffCheckInterval = 5ms;
-constexpr int64_t kMaxTimeUncertaintyMs = 5000;
 
 // The module has only the upper bound of the cluster time, by which a token to rotate may have expired too early.
 bool relies_on_uncertain_time(const pb::InvocationResult& result, const ReplicaClient& replica) {
   return result.error().code() == ErrorCode::kFailedPrecondition && result.error().field().ends_with("ttl_seconds") &&
-         replica.get_cluster_time_ms() - replica.get_status().expiry_time_ms() > kMaxTimeUncertaintyMs;
+         !replica.is_time_certain();
 }
 
 pb::InvocationResult make_uncertain_time_refusal() {

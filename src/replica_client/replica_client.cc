@@ -38,6 +38,8 @@ pb::RoutedMessage make_routed_message(pb::RoutedMessage::Scope scope, pb::Proces
   return message;
 }
 
+int64_t get_boot_time_ms() { return os::BootClock::now().time_since_epoch() / 1ms; }
+
 }  // namespace
 
 ReplicaClient::ReplicaClient(net::EventLoop& loop, const NodeConfig& config, pb::ProcessRole role, SectionMask sections,
@@ -64,7 +66,15 @@ bool ReplicaClient::is_stale() const {
 }
 
 int64_t ReplicaClient::get_cluster_time_ms() const {
-  return net::get_unix_time_ms() + (is_stale() ? 0 : status_.clock_offset_ms());
+  if (status_.expiry_time_ms() != 0 && !is_stale()) return net::get_unix_time_ms() + status_.clock_offset_ms();
+  // The wall clock may have been corrected since the offset was measured.
+  const int64_t time_ms = boot_clock_offset_ms_ ? get_boot_time_ms() + *boot_clock_offset_ms_ : net::get_unix_time_ms();
+  return std::max(time_ms, status_.expiry_time_ms());
+}
+
+bool ReplicaClient::is_time_certain() const {
+  constexpr int64_t kMaxTimeUncertaintyMs = 5000;
+  return get_cluster_time_ms() - status_.expiry_time_ms() <= kMaxTimeUncertaintyMs;
 }
 
 void ReplicaClient::send_request(pb::ReplicaRequest request, ReplyHandler on_reply) {
@@ -215,6 +225,7 @@ void ReplicaClient::handle_status(pb::ReplicaStatus& status) {
     status.set_clock_offset_ms(status_.clock_offset_ms());
   }
   status_ = std::move(status);
+  if (!is_stale() && is_time_certain()) boot_clock_offset_ms_ = get_cluster_time_ms() - get_boot_time_ms();
   if (status_.quorum()) last_disconnect_reason_.clear();
 }
 

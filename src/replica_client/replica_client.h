@@ -48,8 +48,11 @@ class ReplicaClient {
   // True without quorum, and unless get_state() has every command that was acknowledged 2 s ago. Periodic read barriers
   // establish that, so a slow link or a pause of this process cannot hide it.
   bool is_stale() const;
-  // Unix time by the clocks of a majority, as in the timestamps of commands. While stale, by this machine's clock.
+  // Unix time by the clocks of a majority, as in the timestamps of commands. While stale, it counts on from the last
+  // certain time, or is this machine's if there was none.
   int64_t get_cluster_time_ms() const;
+  // Whether get_cluster_time_ms(), an upper bound, is close to the lower bound in the status.
+  bool is_time_certain() const;
   // When the latest read barrier that has passed was sent.
   feed::TimePoint get_confirmation_time() const { return freshness_.get_confirmation_time(); }
   // The connected replica has shown that get_state() belongs to its history.
@@ -111,6 +114,7 @@ class ReplicaClient {
   // Follows the connected replica for as long as that is behind state_.
   std::optional<EpochState> lagging_state_;
   pb::ReplicaStatus status_;
+  std::optional<int64_t> boot_clock_offset_ms_;  // The last certain cluster time minus os::BootClock.
   bool is_state_verified_ = false;
   bool has_diverged_ = false;
   feed::Freshness freshness_;

@@ -59,6 +59,13 @@ def test_wrong_clock_neither_shortens_nor_keeps_a_token(create_cluster, shift_se
     fence = {"type": "blocklist.add", "address": "192.0.2.1"}
     wait_until(lambda: skewed.send_command(fence, token="long-lived").status == 200, "the applied fence", 20)
 
+    # A gateway is equally stale after a pause, while its current requests still pass their read barriers.
+    for member in cluster.members[1:]:
+        member.kill()
+    wait_until(lambda: skewed.get("/readyz").status == 503, "the loss of quorum")
+    assert skewed.get("/v1/pools", token="short-lived").status in (401, 503)
+    assert skewed.get("/v1/pools", token="long-lived").status == 200
+
 
 def test_fast_clock_in_bare_majority_causes_no_final_refusal(create_cluster):
     cluster = create_cluster(member_count=3)
