@@ -94,7 +94,7 @@ def test_completed_import_is_applied_again_unless_its_request_id_is_repeated(ctl
     for options in ("", "", "--request-id once"):
         ctl.run_command(f"import {path} {options}")
         ctl.run_command("flag unset noout")
-    assert ctl.get_json(f"import {path} --request-id once")["resumed_count"] == 1
+    assert ctl.get_json(f"import {path} --request-id once", 11)["resumed_count"] == 1
     assert not ctl.get_json("flag list")["items"]
 
 

@@ -7,6 +7,7 @@ import re
 import pytest
 
 from clustermap.transport import encode_body
+from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.scripted_gateway import serve_responses
 from harness.tokens import create_token
@@ -242,3 +243,94 @@ def test_checkpoint_does_not_block_an_import_on_a_full_map(create_cluster, tmp_p
     assert list_values(ctl, "full")[0] == "changed"
     path = write_commands(tmp_path, make_attributes("new", 1))
     assert "limit_exceeded" in ctl.run_command(f"import {path}", 4).stderr
+
+
+@pytest.mark.parametrize("common_count", [0, 1, 2])
+def test_imports_from_one_path_keep_separate_progress(ctl, tmp_path, prefix, common_count):
+    """Both files begin with the same `common_count` commands."""
+    header = make_attributes(f"{prefix}-header", common_count)
+    commands = [*header, *make_attributes(prefix, 4 - common_count)]
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 2", 4)
+    path = write_commands(tmp_path, [*header, *make_attributes(prefix, 4 - common_count, "later")])
+    ctl.run_command(f"import {path}")
+    assert ctl.get_json(f"import {path}")["resumed_count"] == 0
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 4
+    assert set(list_values(ctl, prefix)) == {"later"}
+    assert ctl.get_json(f"import {path}")["resumed_count"] == 0
+
+
+def test_concurrent_import_from_the_same_path_cancels_no_request(ctl, tmp_path, prefix):
+    other_results = []
+
+    def run_other_import(request_id, body):
+        if request_id is None:
+            return 404, {"error": {"code": "not_found", "message": "no result"}}
+        if not other_results:
+            other_results.append(ctl.get_json(f"import {write_commands(tmp_path, make_attributes(prefix, 1, 'b'))}"))
+        response = ctl.cluster.resolve_command(body, request_id)
+        return response.status, response.json
+
+    with serve_responses(ctl.cluster, run_other_import) as address:
+        result = ctl.get_json(f"import {write_commands(tmp_path, make_attributes(prefix, 1))} --member {address}")
+    assert result["request_id"] != other_results[0]["request_id"] and list_values(ctl, prefix) == ["imported"]
+
+
+def test_corrected_import_leaves_no_file(ctl, tmp_path, prefix):
+    commands, environment = make_attributes(prefix, 2), {"XDG_STATE_HOME": str(tmp_path)}
+    for contents, exit_code in [([UNSAFE_COMMAND], 4), ([commands[0], UNSAFE_COMMAND], 4), (commands, 0)]:
+        ctl.run_command(f"import {write_commands(tmp_path, contents)} --batch-size 1", exit_code, env=environment)
+    assert not list(tmp_path.glob("clustermapctl/*"))
+
+
+def test_rerun_does_not_restore_the_key_of_a_replacement(ctl, tmp_path):
+    key = ctl.get_json(f"key generate {tmp_path / 'key.pem'}")["public_key"]
+    commands = [
+        {"type": "daemon.create", "id": 51, "host": "h", "rack": "r", "weight": 1},
+        {"type": "daemon.replace", "id": 51, "public_key": key},
+    ]
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 2 --yes", 4)
+    ctl.run_command("daemon remove 51 --yes")
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)} --yes", 11)["missing_records"] == ["daemon 51"]
+
+
+def make_dependent_records(name, daemon_id):
+    """Returns commands that create a daemon, a host and a pool called `name`, and records that depend on them."""
+    scopes = (f"pool:{name}", f"host:{name}", f"daemon:{daemon_id}")
+    return [
+        {"type": "daemon.create", "id": daemon_id, "host": name, "rack": "r", "weight": 1},
+        {"type": "pool.create", "name": name, "pg_count": 1, "size": 1},
+        {"type": "override.set", "pool": name, "pg": 0, "daemons": [daemon_id]},
+        {"type": "maintenance.enter", "scope": f"host:{name}"},
+        *({"type": "attribute.set", "scope": scope, "key": "k", "value": "v"} for scope in scopes),
+    ]
+
+
+def test_rerun_names_missing_records_of_every_kind(ctl, tmp_path):
+    fence = {"type": "blocklist.add", "address": "192.0.2.1"}
+    commands = [*make_dependent_records("kept", 52), fence, fence | {"address": "192.0.2.2", "ttl_seconds": 3600}]
+    command = f"import {write_commands(tmp_path, commands)} --request-id every-kind --force"
+    for _ in range(2):
+        ctl.run_command(command)
+    removals_by_name = {
+        "override kept 0": "override remove kept 0",
+        "blocklist 192.0.2.1/32": "blocklist remove 192.0.2.1",
+        "blocklist 192.0.2.2/32": "blocklist remove 192.0.2.2",
+        "flag noout host:kept": "maintenance exit host:kept",
+        "attribute pool:kept k": "attribute remove pool:kept k",
+    }
+    for removal in removals_by_name.values():
+        ctl.run_command(removal)
+    assert ctl.get_json(command, 11)["missing_records"] == list(removals_by_name)
+
+
+def test_record_that_the_file_deletes_indirectly_or_that_expires_is_not_missing(ctl, tmp_path):
+    commands = [
+        *make_dependent_records("temporary", 53),
+        {"type": "pool.update", "name": "temporary", "new_name": "renamed"},
+        {"type": "daemon.remove", "id": 53},
+        {"type": "blocklist.add", "client": "expiring", "instance_id": 1, "ttl_seconds": 1},
+    ]
+    command = f"import {write_commands(tmp_path, commands)} --request-id indirect --force --yes"
+    ctl.run_command(command)
+    wait_until(lambda: not ctl.get_json("blocklist list --client expiring")["items"], "the expiry of the fence")
+    assert ctl.get_json(command)["resumed_count"] == len(commands)

@@ -12,7 +12,7 @@ from clustermapctl import output
 from clustermapctl.command_files import locate_errors, read_commands
 from clustermapctl.import_batches import Batch, BatchSplitter, build_command
 from clustermapctl.import_checkpoint import CheckpointChangedError
-from clustermapctl.import_log import open_import_log
+from clustermapctl.import_log import ImportLog, open_import_log
 from clustermapctl.import_progress import ImportProgress
 from clustermapctl.import_state import DaemonInventory, list_missing_records
 from clustermapctl.operation import EXIT_MISSING_RECORDS, Invocation, UsageError
@@ -38,7 +38,7 @@ def import_file(invocation: Invocation) -> Any:
     commands = [entry.command for entry in entries]
     confirm_commands(invocation, commands)
     summary: dict[str, object] = {"status": "applied", "command_count": len(entries)}
-    with open_import_log(invocation) as log:
+    with open_import_log(invocation, commands) as log:
         invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
         progress = ImportProgress(invocation.client, splitter, log)
         submissions: dict[Batch, tuple[int, Any]] = {}
@@ -47,8 +47,11 @@ def import_file(invocation: Invocation) -> Any:
             summary |= {"batch_count": len(batches), "request_id": log.import_id}
             inventory = DaemonInventory(invocation.client, commands)
             with contextlib.suppress(CheckpointChangedError):
-                summary |= _apply_batches(invocation, batches, progress, inventory, submissions)
-        missing_records = list_missing_records(invocation.client, commands) if summary["resumed_count"] else []
+                summary |= _apply_batches(invocation, batches, progress, log, inventory, submissions)
+        missing_records = []
+        if summary["resumed_count"]:
+            first_log_index = min(log.indexes_by_prefix.values(), default=0)
+            missing_records = list_missing_records(invocation.client, commands, first_log_index)
         log.is_complete = not missing_records
     if not missing_records:
         return summary
@@ -65,6 +68,7 @@ def _apply_batches(
     invocation: Invocation,
     batches: list[Batch],
     progress: ImportProgress,
+    log: ImportLog,
     inventory: DaemonInventory,
     submissions: dict[Batch, tuple[int, Any]],
 ) -> dict[str, object]:
@@ -86,6 +90,7 @@ def _apply_batches(
         else:
             pending = [entry for entry in entries if inventory.concerns_missing_daemon(entry.command)]
         if pending:
+            log.begin_batch(batch)
             with locate_errors(invocation.options.file, pending, applied_count):
                 result = progress.submit_batch(batch, build_command(pending, invocation.options.force))
             submissions[batch] = len(pending), result

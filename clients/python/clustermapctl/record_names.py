@@ -6,30 +6,42 @@ from typing import Any, NamedTuple
 
 class RecordKind(NamedTuple):
     """`identity_fields` are named alike in its item and in its commands. `filters` are those among them that its list
-    takes, and `removal` is the command that deletes it."""
+    takes, and `creation` and `removal` are the commands that create and delete it."""
 
     path: str
     identity_fields: tuple[str, ...]
     filters: tuple[str, ...]
+    creation: str
     removal: str
 
 
 RECORD_KINDS = {
-    "daemon": RecordKind("/v1/daemons/{id}", ("id",), (), "daemon.remove"),
-    "pool": RecordKind("/v1/pools/{name}", ("name",), (), "pool.delete"),
-    "client": RecordKind("/v1/clients/{name}", ("name",), (), "client.revoke"),
-    "override": RecordKind("/v1/overrides", ("pool", "pg"), ("pool",), "override.remove"),
-    "blocklist": RecordKind("/v1/blocklist", ("address", "client", "instance_id"), ("client",), "blocklist.remove"),
-    "flag": RecordKind("/v1/flags", ("flag", "scope"), (), "flag.unset"),
-    "attribute": RecordKind("/v1/attributes", ("scope", "key"), ("scope",), "attribute.remove"),
-    "relay": RecordKind("/v1/relays", ("name",), (), "relay.remove"),
-    "agent": RecordKind("/v1/agents", ("host",), (), "agent.remove"),
+    "daemon": RecordKind("/v1/daemons/{id}", ("id",), (), "daemon.create", "daemon.remove"),
+    "pool": RecordKind("/v1/pools/{name}", ("name",), (), "pool.create", "pool.delete"),
+    "client": RecordKind("/v1/clients/{name}", ("name",), (), "client.grant", "client.revoke"),
+    "override": RecordKind("/v1/overrides", ("pool", "pg"), ("pool",), "override.set", "override.remove"),
+    "blocklist": RecordKind(
+        "/v1/blocklist", ("address", "client", "instance_id"), ("client",), "blocklist.add", "blocklist.remove"
+    ),
+    "flag": RecordKind("/v1/flags", ("flag", "scope"), (), "flag.set", "flag.unset"),
+    "attribute": RecordKind("/v1/attributes", ("scope", "key"), ("scope",), "attribute.set", "attribute.remove"),
+    "relay": RecordKind("/v1/relays", ("name",), (), "relay.add", "relay.remove"),
+    "agent": RecordKind("/v1/agents", ("host",), (), "agent.add", "agent.remove"),
 }
+# Tokens are not published, so no epoch has them.
+LISTED_KINDS = RECORD_KINDS | {"token": RecordKind("/v1/tokens", ("name",), (), "token.create", "token.revoke")}
+_FLAG_TYPES = {"maintenance.enter": "flag.set", "maintenance.exit": "flag.unset"}
+
+
+def convert_maintenance(command: Any) -> Any:
+    """Returns the flag command that writes the same record, or `command` if it is not one of a maintenance."""
+    flag_type = _FLAG_TYPES.get(command["type"])
+    return command | {"type": flag_type, "flag": "noout"} if flag_type else command
 
 
 def select_identity(kind: str, fields: Any) -> dict[str, Any]:
     """`fields` is an item or a command."""
-    return {name: fields[name] for name in RECORD_KINDS[kind].identity_fields if fields.get(name) is not None}
+    return {name: fields[name] for name in LISTED_KINDS[kind].identity_fields if fields.get(name) is not None}
 
 
 def _normalize_value(name: str, value: Any) -> str:
