@@ -180,10 +180,27 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
     }
     missing_ids.push_back(id);
   }
+  // As in check_interval(), for an interval of the missing daemons and one whose disk may be a snapshot.
+  const auto has_restarted = [&](const auto& entry) {
+    return entry.second.first_boot_epoch > std::max(first_epoch, entry.second.created_epoch) &&
+           std::ranges::count(missing_ids, entry.first) == 0;
+  };
+  if (missing_ids.size() + 1 == pg_.pool.min_size && std::ranges::any_of(copies_, has_restarted) &&
+      std::ranges::any_of(missing_ids, [&](DaemonId id) { return is_answer_expected(map, id, first_epoch); })) {
+    throw std::runtime_error("it needs one of the daemons " + Json(missing_ids).dump() +
+                             ", which may have served with a restarted one before epoch " +
+                             std::to_string(first_known_epoch) + ", until they are down and out");
+  }
   if (missing_ids.size() < pg_.pool.min_size || are_all_lost) return;
   throw std::runtime_error("it needs all but " + std::to_string(pg_.pool.min_size - 1) + " of the daemons " +
                            Json(missing_ids).dump() + ", which may have served before epoch " +
                            std::to_string(first_known_epoch));
+}
+
+// Whether daemon `id` has not answered, is up or in, and was not marked lost after `epoch`.
+bool Peering::is_answer_expected(const ClusterMap& map, DaemonId id, Epoch epoch) const {
+  const auto daemon = map.find_daemon_details(id);
+  return !copies_.contains(id) && daemon && daemon->lost_epoch <= epoch && (daemon->is_in || daemon->is_up);
 }
 
 // Every acting daemon has every acknowledged write of its interval, so one process that has run since suffices.
@@ -209,10 +226,7 @@ void Peering::check_interval(const clustermap::PgInterval& interval) const {
   const auto has_answered_or_is_lost = [&](DaemonId id) { return has_answered(id) || is_lost(id); };
   if (std::ranges::any_of(ids, has_run_since) || std::ranges::all_of(ids, has_answered_or_is_lost)) return;
   if (const auto answer_count = std::ranges::count_if(ids, may_be_complete); answer_count > 0) {
-    const auto is_expected = [&](DaemonId id) {
-      return !copies_.contains(id) && !is_lost(id) &&
-             (newest_map.find_daemon_details(id)->is_in || newest_map.find_daemon_details(id)->is_up);
-    };
+    const auto is_expected = [&](DaemonId id) { return is_answer_expected(newest_map, id, interval.last_epoch); };
     if (answer_count > 1 || std::ranges::none_of(ids, is_expected)) return;
     throw std::runtime_error("it needs a second of the daemons " + Json(ids).dump() +
                              ", which may have served in epoch " + std::to_string(interval.last_epoch) +

@@ -27,6 +27,7 @@ class Peering {
   std::vector<clustermap::PgInterval> query_past_intervals();
   void query_lost_pool(Epoch creation_epoch);
   void query_all_daemons(Epoch first_known_epoch);
+  bool is_answer_expected(const ClusterMap& map, DaemonId id, Epoch epoch) const;
   void check_interval(const clustermap::PgInterval& interval) const;
   std::vector<std::string> list_outdated_objects(DaemonId id) const;
   std::vector<DaemonId> choose_acting_set() const;

@@ -6,7 +6,6 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from object_store.store import POOL_NAME, Client, Daemon, Store
 
 
@@ -77,11 +76,13 @@ def test_pg_waits_for_the_daemons_to_which_it_moved_in_the_lost_epochs(store):
     log_file = store.get_primary("object0").log_file
     wait_until(lambda: "which may have served before epoch" in log_file.read_text(), "the blocked peering")
 
+    # The third may have served with one of these two, whose disk may be a snapshot.
     store.start_daemons(holders[:2])
+    wait_until(lambda: "with a restarted one" in log_file.read_text(), "the wait for the third daemon")
+    store.apply_command("daemon.mark_out", id=holders[2].id, force=True)
     assert store.client.read_object("object0") == value
 
 
-@mark_known_issue("without past intervals, a disk snapshot counts as an answer")
 def test_disk_snapshot_loses_no_write_of_the_lost_epochs(store):
     store.start(pg_count=1)
     backup_file = save_backup(store)
@@ -97,9 +98,14 @@ def test_disk_snapshot_loses_no_write_of_the_lost_epochs(store):
     stop_daemons(store, [reverted, intact, outdated])
     store.start_daemons([reverted, outdated])
     resume_io(store)
-    is_reached_within(lambda: bool(store.list_results(type="get", name="object0")), 60)
+
+    def is_blocked_or_serving():
+        is_blocked = any("with a restarted one" in daemon.log_file.read_text() for daemon in (reverted, outdated))
+        return is_blocked or store.list_results(type="get", name="object0")
+
+    wait_until(is_blocked_or_serving, "the end of peering")
     store.start_daemons([intact])
-    check_promise(store.client.read_object("object0") == value, "the write after the snapshot is lost")
+    assert store.client.read_object("object0") == value
 
 
 def test_recreated_pool_finds_its_objects_on_other_daemons(store):
