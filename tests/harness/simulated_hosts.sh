@@ -47,12 +47,18 @@ stop_unit() {
 
 systemctl() {
   case ${*:1:$#-1} in
-    enable) ;;
+    enable) touch enabled ;;
     'is-active --quiet') [[ -e pid ]] ;;
-    start | 'enable --now') [[ -e pid ]] || start_unit "${!#}" ;;
+    start) [[ -e pid ]] || start_unit "$2" ;;
+    'enable --now') touch enabled && systemctl start "$3" ;;
     stop) stop_unit ;;
-    'disable --now') [[ ! -e pid ]] || stop_unit ;;
+    'disable --now') rm -f enabled && { [[ ! -e pid ]] || stop_unit; } ;;
     restart) { [[ ! -e pid ]] || stop_unit; } && start_unit "$2" ;;
     *) return 2 ;;
   esac
+}
+
+reboot_host() {
+  [[ ! -e pid ]] || stop_unit
+  [[ ! -e enabled ]] || start_unit "$(<unit)"
 }

@@ -244,7 +244,10 @@ def test_backup_from_before_a_member_replacement_is_restored(site):
     for member_id in (1, 3, 6):
         site.erase_disk(member_id)
     variables |= {"cache_host": site.relay_host, "cache": cache_directory}
-    site.run_runbook("backup-and-restore", slice(1, None), **variables)
+    site.run_runbook("backup-and-restore", slice(1, 2), **variables)
+    # Step 3 would skip a member that a reboot has started with its old store.
+    site.run_script(f"ssh {site.hosts[5]} 'reboot_host && ! systemctl is-active --quiet clustermap-member'")
+    site.run_runbook("backup-and-restore", slice(2, None), **variables)
     assert site.list_values("member", "id") == [1, 3, 4, 5, 6]
     assert (site.list_values("pool", "name"), site.list_values("flag", "flag")) == (["volumes", "later"], [])
     # An operator repeats step 3 after an interruption, while one member is stopped.
