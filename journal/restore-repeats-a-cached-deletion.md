@@ -1,4 +1,4 @@
-# A restore repeats the deletion that an earlier restore's cache showed (open)
+# A restore repeats the deletion that an earlier restore's cache showed
 
 **Found by.** A model running random sequences of restores.
 
@@ -7,8 +7,13 @@ A second, from a backup with the new grant, deleted the client and named it as s
 
 **Cause.** The first restore records that it deleted the client, but not at which point of the lost history.
 
-**Fix.** None. Recording the cache's newest version was considered and not implemented: a deletion leaves no version, so a cache
-from after a later revocation would look the same, and that client would be revived. The cache's epoch could tell them apart.
+**Fix.** The start state has the epoch of the cache that lacked the credential, and the members' `lineage` has the epochs from
+which a map descends. If the restored map descends from that epoch, a command has created its credential since. The deletion still
+counts if the earlier restore read later commands of that history than this one can, because those may have revoked it again.
+The cache's newest version would not do: a deletion leaves none.
 
-**Test.** An expected failure in `tests/integration/test_restore_limits.py`:
-`test_newer_backup_keeps_a_client_that_was_granted_again_after_an_earlier_restores_cache`.
+**Cost.** One more range in `lineage` for each restore.
+
+**Test.** `tests/integration/test_restore_limits.py`:
+`test_newer_backup_keeps_a_client_that_was_granted_again_after_an_earlier_restores_cache` and
+`test_second_revocation_that_only_an_earlier_restore_has_read_is_kept`.

@@ -1,4 +1,4 @@
-# A restore repeats a revocation that a cache's history had superseded (open)
+# A restore repeats a revocation that a cache's history had superseded
 
 **Found by.** A model running random sequences of restores.
 
@@ -7,7 +7,9 @@ third, with the store of the revocation, deleted the client and named it as stay
 
 **Cause.** A cache's `lineage` has the commands from which its map descends, but not those that its restores read in survivors.
 
-**Fix.** None was attempted. The `lineage` would need those ranges.
+**Fix.** The `lineage` also has those ranges. They apply only to published records, because a cache has no tokens.
 
-**Test.** An expected failure in `tests/integration/test_restore_limits.py`:
+**Cost.** The members' records grow by a range for each history that a restore reads.
+
+**Test.** `tests/integration/test_restore_limits.py`:
 `test_store_of_a_revocation_spares_the_client_that_a_cached_history_granted_again`.

@@ -145,10 +145,16 @@ class RestrictionFinder {
  public:
   RestrictionFinder(const RestoredState& restored, std::span<const SurvivingRecords> survivors,
                     CommandIndex first_index)
-      : source_(restored.source), records_(restored.records), first_index_(first_index) {
+      : source_(restored.source),
+        records_(restored.records),
+        epoch_(restored.cache_epoch.value_or(restored.source.epoch)),
+        first_index_(first_index) {
     std::vector<State> states(survivors.begin(), survivors.end());
+    const CacheLineage cache = read_cache_lineage(records_, source_.lineage);
+    earlier_surviving_ranges_ = cache.surviving_ranges;
+    earlier_epochs_ = cache.earlier_epochs;
+    if (cache.first_epoch <= epoch_) earlier_epochs_.emplace(cache.first_epoch, epoch_);
     if (restored.cache_epoch) {
-      const CacheLineage cache = read_cache_lineage(records_, source_.lineage);
       cache_range_ = cache.range;
       // A deletion leaves no version, but the cache has every chosen command of an earlier epoch of its history.
       for (const State& state : states) {
@@ -312,11 +318,12 @@ class RestrictionFinder {
     const auto record_subject = [&](const Subject& subject) {
       std::vector<StartState> states = read_start_states(source_.records, subject.start_key);
       const bool is_deleted = subject.read_credential(result, result_tokens).records.empty();
+      const uint64_t absence_epoch = subject.read_credential(records_, source_.tokens).records.empty() ? epoch_ : 0;
       for (const RecordSet* records : {&source_.records, &records_}) {
         const Credential credential = read_credential(subject, *records, source_.tokens);
         if (credential.access.empty()) continue;
         states.push_back({source_.command_index, get_version(credential, source_),
-                          compute_access_digest(credential.access), is_deleted});
+                          compute_access_digest(credential.access), is_deleted, absence_epoch});
       }
       // The cache has a copy of a version whose command it otherwise replaces.
       if (const Credential kept = read_credential(subject, result, result_tokens);
@@ -332,8 +339,12 @@ class RestrictionFinder {
   }
 
   LaterRestrictions take_restrictions() {
-    LaterRestrictions restrictions{
-        std::move(writes_), {}, std::move(inputs_), std::move(start_state_writes_), earlier_ranges_};
+    CacheLineage lineage{.range = {first_index_, first_index_},
+                         .earlier_ranges = earlier_ranges_,
+                         .surviving_ranges = inputs_.surviving,
+                         .earlier_epochs = earlier_epochs_};
+    lineage.surviving_ranges.merge(earlier_surviving_ranges_);
+    LaterRestrictions restrictions{std::move(writes_), {}, std::move(inputs_), std::move(start_state_writes_), lineage};
     for (const auto& [title, names] : names_) {
       restrictions.descriptions.push_back(
           fmt::format("{} ({}): {}{}", title, names.size(),
@@ -445,7 +456,8 @@ class RestrictionFinder {
     const auto has_read_version = [&](const State& state) {
       return had_version(state, subject, version) || contains_index(state.lineage.inputs.surviving, version);
     };
-    if (has_read_version(source_)) return true;
+    if (has_read_version(source_) || (subject.is_published && contains_index(earlier_surviving_ranges_, version)))
+      return true;
     if (!subject.is_published || !cache_range_) return false;
     return contains_index(inputs_.cached, version) || std::ranges::any_of(survivors_, [&](const State& state) {
              return contains_index(state.lineage.ranges, cache_range_->second) && has_read_version(state);
@@ -530,6 +542,19 @@ class RestrictionFinder {
     });
   }
 
+  // Whether `survivor` started from a cache without `subject`, and a successor of that cache has created `restored`.
+  bool has_cache_before_creation(const State& survivor, const Subject& subject, const Credential& restored) const {
+    const std::vector<StartState> states = read_start_states(survivor.records, subject.start_key);
+    const auto last_state = std::ranges::max_element(states, {}, &StartState::source_index);
+    if (last_state == states.end() || !contains_index(earlier_epochs_, last_state->absence_epoch)) return false;
+    // A store that only the survivor's restore has read may have shown a second deletion.
+    return std::ranges::all_of(survivor.lineage.inputs.surviving, [&](const IndexRange& input) {
+      const auto has_input = [&](const State& state) { return contains_index(state.lineage.ranges, input.second); };
+      return !contains_index({input}, restored.version) || has_input(source_) ||
+             std::ranges::any_of(survivors_, has_input);
+    });
+  }
+
   // `survivor` never had `restored`. Returns its change of access since the last state that they shared, if any.
   std::optional<Change> find_branch_change(const State& survivor, const Subject& subject, const Credential& restored,
                                            const Credential& in_source) {
@@ -585,6 +610,7 @@ class RestrictionFinder {
                                     ? had_source_credential(survivor, subject, in_source)
                                     : contains_index(survivor.lineage.ranges, cache_range_->second) ||
                                           (restored.version != 0 && had_version(survivor, subject, restored.version));
+      if (!had_restored && has_cache_before_creation(survivor, subject, restored)) continue;
       // A history that had an earlier state of it has deleted it, and has outlived the restored state.
       const bool is_later_deletion = credential.records.empty() && survivor.chosen_index > restored.version &&
                                      had_source_credential(survivor, subject, in_source);
@@ -657,7 +683,10 @@ class RestrictionFinder {
 
   const State source_;
   const RecordSet& records_;
+  const uint64_t epoch_;  // Of `records_`.
   const uint64_t first_index_;
+  IndexRanges earlier_epochs_;            // Those from which `records_` are known to descend.
+  IndexRanges earlier_surviving_ranges_;  // What the restores from which `records_` descend have read.
   std::optional<IndexRange> cache_range_;
   std::optional<IndexRanges> earlier_ranges_;  // The commands from which `records_` descend, if all are known.
   bool continues_source_ = true;               // False if the cache is of another history than the source.

@@ -14,8 +14,7 @@ struct SurvivingRecords {
   CommandIndex command_index;
   CommandIndex chosen_index;  // Another leader may have replaced the commands after this one.
   bool has_published_sections = true;
-  // These two are set only for a store.
-  uint64_t epoch = 0;
+  uint64_t epoch = 0;  // Unless it has only tokens. For the source, the last sealed one.
   std::filesystem::path path{};
 };
 
@@ -29,8 +28,8 @@ struct LaterRestrictions {
   Writes writes;
   std::vector<std::string> descriptions;  // Of each kind of record that `writes` change, for the operator.
   RestoreInputs inputs;
-  Writes start_state_writes;                  // System records that only a later restore reads.
-  std::optional<IndexRanges> earlier_ranges;  // Of the CacheLineage of the new history.
+  Writes start_state_writes;   // System records that only a later restore reads.
+  CacheLineage cache_lineage;  // Of the new history, without `first_epoch`.
 };
 
 // Returns the writes that give each token, client and agent of `restored` its newest surviving state, add the later

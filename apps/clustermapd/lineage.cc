@@ -107,10 +107,13 @@ IndexRange find_version_range(const RecordSet& records) {
   return {find_oldest_member_version(records).value_or(newest_version), newest_version};
 }
 
-std::string encode_cache_lineage(uint64_t first_index, const std::optional<IndexRanges>& earlier_ranges) {
-  nlohmann::json lineage{{"first_index", first_index}};
-  if (earlier_ranges) lineage["earlier"] = *earlier_ranges;
-  return lineage.dump();
+std::string encode_cache_lineage(const CacheLineage& lineage) {
+  nlohmann::json fields{{"first_index", lineage.range.first},
+                        {"surviving", lineage.surviving_ranges},
+                        {"first_epoch", lineage.first_epoch},
+                        {"earlier_epochs", lineage.earlier_epochs}};
+  if (lineage.earlier_ranges) fields["earlier"] = *lineage.earlier_ranges;
+  return fields.dump();
 }
 
 CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source) {
@@ -118,13 +121,19 @@ CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source)
   // Once every member has moved or was replaced, no version shows the start of the history.
   uint64_t& first_index = lineage.range.first;
   if (first_index < kMinRestoredIndex) first_index = std::min(first_index, source.ranges.rbegin()->first);
-  if (first_index == 1) lineage.earlier_ranges.emplace();
+  if (first_index == 1) {
+    lineage.earlier_ranges.emplace();
+    lineage.first_epoch = 1;
+  }
   records.scan_records(map::kMemberPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* member = map::decode_record<fb::Member>(value);
     if (member == nullptr || map::to_view(member->lineage()).empty()) return true;
     const auto fields = nlohmann::json::parse(map::to_view(member->lineage()));
     first_index = fields.at("first_index");
     if (fields.contains("earlier")) lineage.earlier_ranges = fields.at("earlier").get<IndexRanges>();
+    lineage.surviving_ranges = fields.value("surviving", IndexRanges());
+    lineage.first_epoch = fields.value("first_epoch", UINT64_MAX);
+    lineage.earlier_epochs = fields.value("earlier_epochs", IndexRanges());
     return false;
   });
   return lineage;

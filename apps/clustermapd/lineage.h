@@ -45,10 +45,13 @@ IndexRange find_version_range(const RecordSet& records);
 struct CacheLineage {
   IndexRange range;                           // In its own history.
   std::optional<IndexRanges> earlier_ranges;  // Unknown after a restore by release 0.4 or earlier.
+  IndexRanges surviving_ranges{};             // As RestoreInputs::surviving, of the restores from which it descends.
+  uint64_t first_epoch = UINT64_MAX;          // Of its own history, if that is known.
+  IndexRanges earlier_epochs{};               // Those of other histories from which it is known to descend.
 };
 
-// Returns the `lineage` of the members' records, in a history that starts at `first_index`.
-std::string encode_cache_lineage(uint64_t first_index, const std::optional<IndexRanges>& earlier_ranges);
+// Returns the field `lineage` of the members' records.
+std::string encode_cache_lineage(const CacheLineage& lineage);
 CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source);
 
 // Returns the part of `ranges`, which are those of one lineage, from which the versions of a cached map prove it to

@@ -278,8 +278,11 @@ class RestorePlan {
   }
 
   void keep_later_restrictions() {
-    const RestoredState restored{{summary_.records, source_index_, summary_.chosen_index}, records_, cache_epoch_};
-    const LaterRestrictions restrictions =
+    const RestoredState restored{
+        {summary_.records, source_index_, summary_.chosen_index, true, source_.get_state().epoch()},
+        records_,
+        cache_epoch_};
+    LaterRestrictions restrictions =
         find_later_restrictions(restored, files_.list_survivors(), files_.list_later_unrelated_maps(),
                                 history_.counters.command_index, history_.time_ms);
     if (!restrictions.inputs.replaced.empty() && !options_.prefers_cache) {
@@ -287,10 +290,11 @@ class RestorePlan {
           "the newest --cache is of another history, which {} the source's commands from log index {}; to keep "
           "those, replace --cache with --min-epoch {}; to keep the cached map, with only the source's fences and "
           "revocations, pass --prefer-cache",
-          restrictions.earlier_ranges ? "lacks" : "may lack", restrictions.inputs.replaced.begin()->first,
+          restrictions.cache_lineage.earlier_ranges ? "lacks" : "may lack", restrictions.inputs.replaced.begin()->first,
           cache_epoch_.value_or(0)));
     }
-    cache_lineage_ = encode_cache_lineage(history_.counters.command_index, restrictions.earlier_ranges);
+    restrictions.cache_lineage.first_epoch = history_.counters.epoch;
+    cache_lineage_ = encode_cache_lineage(restrictions.cache_lineage);
     write_record(map::join_parts({replica::kRestoreInputsKeyPrefix, map::format_key_number(history_.counters.pool_id)}),
                  encode_restore_inputs(history_.counters.command_index, restrictions.inputs));
     for (const pb::Write& write : restrictions.start_state_writes)
@@ -442,6 +446,11 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   // The member's files change from here on, so the operator must get the result and its warnings.
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
   restore.finish_restore(std::move(history), plan.get_members());
+  try {
+    files.copy_survivors(config.file.parent_path());
+  } catch (const std::system_error& error) {
+    print_warning(fmt::format("{}; keep each --member-dir, because a later restore needs it again", error.what()));
+  }
   fmt::print("{}\n", plan.describe_restore(Json::object()).dump(2));
   plan.print_advice();
 }

@@ -22,7 +22,7 @@ std::vector<StartState> read_start_states(const RecordSet& records, std::string_
   std::vector<StartState> states;
   if (const auto text = records.find_record(key)) {
     for (const nlohmann::json& row : nlohmann::json::parse(*text))
-      states.push_back({row.at(0), row.at(1), row.at(2), row.at(3)});
+      states.push_back({row.at(0), row.at(1), row.at(2), row.at(3), row.size() > 4 ? row[4].get<uint64_t>() : 0});
   }
   return states;
 }
@@ -31,8 +31,10 @@ std::string encode_start_states(const std::vector<StartState>& states) {
   std::map<uint64_t, const StartState*> states_by_version;
   for (const StartState& state : states) states_by_version[state.version] = &state;
   nlohmann::json rows = nlohmann::json::array();
-  for (const auto& [version, state] : states_by_version)
+  for (const auto& [version, state] : states_by_version) {
     rows.push_back({state->source_index, version, state->access_digest, state->is_deleted});
+    if (state->absence_epoch != 0) rows.back().push_back(state->absence_epoch);
+  }
   return rows.dump();
 }
 

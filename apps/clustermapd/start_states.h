@@ -12,7 +12,8 @@ struct StartState {
   uint64_t source_index = 0;  // Of the last restore that started with this state.
   uint64_t version = 0;
   std::string access_digest;
-  bool is_deleted = false;  // That restore's result lacked the credential.
+  bool is_deleted = false;     // That restore's result lacked the credential.
+  uint64_t absence_epoch = 0;  // That of the restore's cache, if it lacked the credential.
 };
 
 // Returns a digest of `access`, the fields of a credential that decide who may do what.

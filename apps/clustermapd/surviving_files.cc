@@ -7,6 +7,7 @@
 #include "map/record_codec.h"
 #include "replica/history_keys.h"
 #include "replica/server/revocations.h"
+#include "survivor_copy.h"
 
 namespace clustermap::server {
 namespace {
@@ -82,6 +83,35 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
   for (const pb::Write& write : revocations.writes()) {
     if (!is_unrelated || is_key_sha256(write.key().substr(kRevocationPrefix.size()))) *revocations_.Add() = write;
   }
+  add_survivor_copies(directory / "data");
+}
+
+void SurvivingFiles::add_survivor_copies(const fs::path& data_directory) {
+  if (!fs::exists(data_directory)) return;
+  for (const fs::path& path : fs::directory_iterator(data_directory)) {
+    if (!is_survivor_copy(path)) continue;
+    StoreSummary copy = read_survivor_copy(path);
+    if (!is_related(copy)) continue;
+    if (copy.installed_epoch == 0) {
+      token_files_.push_back({copy.records, copy.counters.command_index, copy.chosen_index, false, 0, path});
+    } else {
+      store_copies_.push_back(std::move(copy));
+    }
+  }
+}
+
+void SurvivingFiles::copy_survivors(const fs::path& own_directory) const {
+  const std::vector<const StoreSummary*> stores = list_related_stores();
+  for (const SurvivingRecords& survivor : list_survivors()) {
+    if (survivor.path.parent_path() == own_directory || survivor.path.parent_path() == own_directory / "data") continue;
+    StoreSummary copy;
+    copy.records = survivor.records;
+    copy.counters.command_index = survivor.command_index;
+    copy.first_chain_hash = source_.first_chain_hash;
+    if (survivor.has_published_sections) copy = **std::ranges::find(stores, survivor.path, &StoreSummary::path);
+    copy.chosen_index = survivor.chosen_index;
+    write_survivor_copy(own_directory / "data", copy);
+  }
 }
 
 bool SurvivingFiles::is_covered_by_cache(const DamagedStore& damaged, const EpochState& cache) const {
@@ -147,7 +177,7 @@ bool SurvivingFiles::try_add_token_file(const fs::path& directory, const replica
                                     (directory / "tokens.bin").string()));
     return false;
   }
-  token_files_.push_back({records, command_index, command_index, false});
+  token_files_.push_back({records, command_index, command_index, false, 0, directory / "tokens.bin"});
   return true;
 }
 
@@ -213,14 +243,21 @@ bool SurvivingFiles::is_related(const StoreSummary& store) const {
           store.first_chain_hash == source_.first_chain_hash);
 }
 
-std::vector<SurvivingRecords> SurvivingFiles::list_survivors() const {
-  std::vector<const StoreSummary*> stores;
+std::vector<const StoreSummary*> SurvivingFiles::list_related_stores() const {
+  std::multimap<std::pair<uint64_t, uint64_t>, const StoreSummary*, std::greater<>> stores_by_position;
   for (const StoreSummary& store : stores_) {
-    if (is_related(store)) stores.push_back(&store);
+    if (is_related(store)) stores_by_position.emplace(store.last_position, &store);
   }
-  std::ranges::sort(stores, std::greater(), [](const StoreSummary* store) { return store->last_position; });
+  for (const StoreSummary& copy : store_copies_) stores_by_position.emplace(copy.last_position, &copy);
+  std::vector<const StoreSummary*> stores;
+  stores.reserve(stores_by_position.size());
+  for (const auto& [position, store] : stores_by_position) stores.push_back(store);
+  return stores;
+}
+
+std::vector<SurvivingRecords> SurvivingFiles::list_survivors() const {
   std::vector<SurvivingRecords> survivors;
-  for (const StoreSummary* store : stores) {
+  for (const StoreSummary* store : list_related_stores()) {
     const auto newest = std::ranges::find_if(survivors, [&](const SurvivingRecords& other) {
       return find_divergence_index(other.records, store->records) == UINT64_MAX;
     });

@@ -135,7 +135,6 @@ def test_cache_from_a_restore_of_an_earlier_release_discards_no_command_of_a_new
     assert "revoked" not in list_names(cluster, "clients") and len(list_items(cluster, "blocklist")) == 1
 
 
-@mark_known_issue("a start state does not show whether a cache lacked the client before or after the backup's version")
 def test_newer_backup_keeps_a_client_that_was_granted_again_after_an_earlier_restores_cache(cluster, tmp_path):
     cluster.start()
     grant_key(cluster, "vm", create_key_file(tmp_path / "revoked.pem"))
@@ -150,7 +149,6 @@ def test_newer_backup_keeps_a_client_that_was_granted_again_after_an_earlier_res
     check_promise("vm" in list_names(cluster, "clients"), "the restore deleted the newer backup's client")
 
 
-@mark_known_issue("a cache does not show which stores the restores of its history have read")
 def test_store_of_a_revocation_spares_the_client_that_a_cached_history_granted_again(cluster, tmp_path):
     cluster.start()
     grant_key(cluster, "vm", create_key_file(tmp_path / "revoked.pem"))
@@ -166,3 +164,55 @@ def test_store_of_a_revocation_spares_the_client_that_a_cached_history_granted_a
     restore_member(cluster, "--from-survivor", "--member-dir", original_directory)
     cluster.start()
     check_promise("vm" in list_names(cluster, "clients"), "the restore deleted the source's client")
+
+
+def test_second_revocation_that_only_an_earlier_restore_has_read_is_kept(cluster, tmp_path):
+    member = cluster.start()
+    for name in ("older", "newer"):
+        grant_key(cluster, "vm", create_key_file(tmp_path / f"{name}.pem"))
+        save_backup(cluster, tmp_path / name)
+        cluster.apply_command({"type": "client.revoke", "name": "vm"})
+        if name == "older":
+            write_cache(cluster, tmp_path / "cache")
+    restore_member(cluster, "--file", tmp_path / "older", "--cache", tmp_path / "cache")
+    (archive,) = member.data_directory.glob("before-restore-*")
+    shutil.rmtree(archive)
+    assert "clients that stay revoked (1): vm" in restore_member(cluster, "--file", tmp_path / "newer").stderr
+
+
+@pytest.mark.parametrize("has_store", [True, False])
+def test_repeated_restore_keeps_the_withdrawals_of_a_directory_that_only_the_first_had(cluster, tmp_path, has_store):
+    member = cluster.start()
+    older_backup = save_backup(cluster, tmp_path / "older")
+    grant_key(cluster, "vm", create_key_file(tmp_path / "withdrawn.pem"))
+    create_token(cluster, "leaked", "admin")
+    newer_backup = save_backup(cluster, tmp_path / "newer")
+    key = create_key_file(tmp_path / "key.pem")
+    grant_key(cluster, "vm", key)
+    cluster.apply_command({"type": "token.revoke", "name": "leaked"})
+    directory = copy_member(member, tmp_path / "original")
+    if not has_store:
+        shutil.rmtree(directory / "data")
+    restore_on_new_machine(cluster, "--file", older_backup, "--member-dir", directory)
+    restore_member(cluster, "--file", newer_backup)
+    cluster.start()
+    assert list_names(cluster, "tokens") == ["admin"]
+    assert (list_items(cluster, "clients")[0]["public_keys"] == [key]) == has_store
+
+    member.terminate()
+    file = next(member.data_directory.glob("survivor-*.bin"))
+    file.write_bytes(file.read_bytes()[:-1])
+    assert f"{file} is damaged" in run_backup_command(member, "restore", "--file", newer_backup, exit_code=1).stderr
+
+
+@mark_known_issue("only the restoring member's data directory has a copy of what its restore read")
+def test_withdrawal_outlives_the_disk_of_the_member_whose_restore_read_it(cluster, tmp_path):
+    member = cluster.start()
+    older_backup = save_backup(cluster, tmp_path / "older")
+    create_token(cluster, "leaked", "admin")
+    newer_backup = save_backup(cluster, tmp_path / "newer")
+    cluster.apply_command({"type": "token.revoke", "name": "leaked"})
+    restore_on_new_machine(cluster, "--file", older_backup, "--member-dir", copy_member(member, tmp_path / "original"))
+    member.terminate()
+    shutil.rmtree(member.data_directory)
+    check_promise("leaked" in restore_member(cluster, "--file", newer_backup).stderr, "the token is valid again")
