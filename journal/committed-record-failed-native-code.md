@@ -15,8 +15,8 @@ install the same outcomes. A timer on CPU time ends a loop: 0.5 s, plus 0.5 ms f
 
 | Option | Result |
 | --- | --- |
-| Index the whole speculative map in the executor | Finds bugs that need two records. But a bad record that is already committed would fail every command, its own deletion too, and each new executor would scan the map. Not built |
-| Place a written pool on the real daemons | Takes milliseconds that no fuel limit counts, so a flood would delay fences. Not built |
+| Index the whole speculative map in the executor | Finds bugs that need two records. But a bad record that is already committed would fail every command, its own deletion too, and each new executor would scan the map. [Built later](write-check-ignored-the-map.md) |
+| Place a written pool on the real daemons | Takes milliseconds that no fuel limit counts, so a flood would delay fences. Built later, with a budget |
 | A map of only the command's records, with placeholders | Chosen |
 
 The first build failed every command: a new `RecordSet` calls `getrandom`, which the executor's seccomp filter now allows, with
@@ -33,7 +33,7 @@ The first build failed every command: a new `RecordSet` calls `getrandom`, which
 
 One executor runs all commands of a member, so the peak rate of single commands falls.
 
-**What remains.** The check misses a bug that needs the records of several commands, a deletion or a process's state, and records
+**What remained** until [the next fix](write-check-ignored-the-map.md). The check misses a bug that needs the records of several commands, a deletion or a process's state, and records
 that no command wrote. The canary and the quarantine handle those as before. Their tests now use `unchecked.STEP.KIND`, which is the
 same injected bug outside the workers. Code outside the steps has no quarantine. Of that code, the check now runs the
 admission of each written client, daemon and agent, and the list of relays, at a cost that is linear in the writes.

@@ -152,7 +152,7 @@ class CommandLine {
     })->add_option("--name", name_, "The new token's name; by default a generated one");
 
     CLI::App* repair = add_node_command(
-        app_, "repair", "Write records through the log, without any check", [this](const NodeConfig& config) {
+        app_, "repair", "Write records through the log, without validation", [this](const NodeConfig& config) {
           fmt::print("applied in epoch {}\n", repair_records(config, assignments_, deleted_keys_));
         });
     repair->add_option("--put", assignments_, "KEY=BASE64");
@@ -217,7 +217,7 @@ class CommandLine {
     worker->callback([this] {
       run_child("worker", 0, [this] {
         return sandbox::run_worker(net::ChildProcess::kInheritedDescriptor, directory_, sandbox::get_embedded_module(),
-                                   check_writes);
+                                   &get_write_check());
       });
     });
   }

@@ -4,6 +4,7 @@
 #include <limits>
 #include <tuple>
 
+#include "canary/index_checker.h"
 #include "client/map_state.h"
 #include "controller/blocklist_expiry.h"
 #include "controller/guarded_records.h"
@@ -15,6 +16,7 @@
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/record_json.h"
+#include "placement_check.h"
 #include "protocol/quarantine.h"
 
 namespace clustermap::server {
@@ -59,13 +61,12 @@ void add_placeholders(RecordSet& records, Writes& writes) {
   }
 }
 
-void check_encoders(const EpochState& state, const pb::EpochDelta& delta) {
+void check_delta_encoders(const pb::EpochDelta& delta) {
   std::ignore = try_serialize_epoch(delta);
   feed::EpochHistory(/*max_bytes=*/0).append_delta(delta, std::nullopt);
-  for (SnapshotEncoder encoder(state, kAllSections); !encoder.is_done();) encoder.encode_next_chunk();
 }
 
-void check_responses(const RecordSet& records, const Writes& writes) {
+void check_responses(const RecordReader& records, const Writes& writes) {
   gateway::RecordNamer namer(records);
   for (const pb::Write& write : writes) {
     // Unlike that of `write`, this value is aligned.
@@ -87,7 +88,7 @@ void check_timers(const RecordSet& records) {
 }
 
 // What a relay or an agent does for the hello of each written identity.
-void check_admissions(const RecordSet& records, const Writes& writes) {
+void check_admissions(const RecordReader& records, const Writes& writes) {
   using Kind = feed::Identity::Kind;
   for (const pb::Write& write : writes) {
     const auto select_key = [&](std::string_view prefix) {
@@ -147,9 +148,8 @@ void check_subscriber(const RecordSet& records, const pb::EpochDelta& delta) {
   check_placements(client::advance_map({}, std::make_shared<feed::VerifiedEpoch>(state)));
 }
 
-}  // namespace
-
-void check_writes(const Writes& writes) {
+// On a map of only the records that `writes` put.
+void check_isolated_records(const Writes& writes) {
   EpochState state{.epoch = 1, .sections = kAllSections};
   pb::EpochDelta delta;
   delta.set_epoch(state.epoch);
@@ -158,7 +158,8 @@ void check_writes(const Writes& writes) {
     state.records.put_record(write.key(), write.value());
     if (contains_key(kPublishedSections, write.key())) *delta.add_writes() = write;
   }
-  check_encoders(state, delta);
+  check_delta_encoders(delta);
+  for (SnapshotEncoder encoder(state, kAllSections); !encoder.is_done();) encoder.encode_next_chunk();
   if (delta.writes().empty()) return;
   check_responses(state.records, delta.writes());
   check_timers(state.records);
@@ -166,6 +167,60 @@ void check_writes(const Writes& writes) {
   check_relay_directory(state);
   add_placeholders(state.records, *delta.mutable_writes());
   check_subscriber(state.records, delta);
+}
+
+// Has the published keys of `writes`, with their values in `records`.
+pb::EpochDelta make_delta(const Writes& writes, const RecordReader& records) {
+  pb::EpochDelta delta;
+  delta.set_epoch(1);
+  for (const pb::Write& write : writes) {
+    if (contains_key(kPublishedSections, write.key())) {
+      add_write(*delta.mutable_writes(), write.key(), records.find_record(write.key()));
+    }
+  }
+  return delta;
+}
+
+class NativeWriteCheck final : public sandbox::WriteCheck {
+ public:
+  void check_records(const Writes& writes) override { check_isolated_records(writes); }
+
+  void index_map(const RecordReader& records) override {
+    index_checker_ = std::make_unique<canary::IndexChecker>(records);
+  }
+
+  void check_change(const Writes& writes, const RecordReader& previous, const RecordReader& records) override {
+    const pb::EpochDelta delta = make_delta(writes, records);
+    // check_records() has encoded a delta without deletions.
+    if (!std::ranges::all_of(delta.writes(), &pb::Write::has_value)) check_delta_encoders(delta);
+    index_checker_->check_delta(delta, previous, records);
+    check_responses(records, delta.writes());
+    check_admissions(records, delta.writes());
+    place_pgs(sample_pgs(writes, previous, records), records, index_checker_->get_indexes(), kPlacementBudget);
+  }
+
+  void check_baseline(const Writes& writes, const RecordReader& previous, const RecordReader& records) override {
+    Writes replaced_records;
+    for (const pb::Write& write : writes) {
+      if (const auto value = previous.find_record(write.key())) add_write(replaced_records, write.key(), value);
+    }
+    check_isolated_records(replaced_records);
+    const pb::EpochDelta delta = make_delta(replaced_records, previous);
+    check_responses(previous, delta.writes());
+    check_admissions(previous, delta.writes());
+    // A command that removes daemons makes the budget last for more PGs.
+    place_pgs(sample_pgs(writes, previous, records), previous, index_checker_->get_indexes(), 2 * kPlacementBudget);
+  }
+
+ private:
+  std::unique_ptr<canary::IndexChecker> index_checker_;
+};
+
+}  // namespace
+
+sandbox::WriteCheck& get_write_check() {
+  static NativeWriteCheck check;
+  return check;
 }
 
 }  // namespace clustermap::server

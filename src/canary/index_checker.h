@@ -19,6 +19,8 @@ class IndexChecker {
                                       {previous, previous_indexes, sources_});
   }
 
+  const RecordSet& get_indexes() const { return indexes_; }
+
  private:
   RecordSet indexes_;
   client::IndexSources sources_;

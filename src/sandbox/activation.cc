@@ -21,9 +21,11 @@ constexpr size_t kResultBytes = 2 << 20;
 // Runs steps of modules on an overlay of the records, until one fails.
 class StepRunner {
  public:
-  StepRunner(const SpeculativeRecords& records, const pb::Invocation& invocation)
+  StepRunner(const SpeculativeRecords& records, const pb::Invocation& invocation,
+             WriteCheckRunner* check_runner = nullptr)
       : records_(records),
         invocation_(invocation),
+        check_runner_(check_runner),
         initial_size_(records.get_size()),
         budget_(decode_map_budget(records.find_record(kMapBudgetKey))) {}
 
@@ -59,6 +61,7 @@ class StepRunner {
     if (!has_failed() && operation == abi::Operation::kMigrate) {
       Writes writes;
       host.take_writes(writes);
+      if (check_runner_ != nullptr) check_runner_->check_records(writes);
       records_.add_writes(writes);
       has_published_writes_ |= std::ranges::any_of(
           writes, [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); });
@@ -84,6 +87,7 @@ class StepRunner {
 
   StagedRecords records_;
   const pb::Invocation& invocation_;
+  WriteCheckRunner* check_runner_;
   MapSize initial_size_;
   pb::MapBudget budget_;
   Outcome result_;
@@ -139,7 +143,8 @@ std::optional<pb::Migration> read_migration(const RecordView& records) {
 
 }  // namespace
 
-Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records, const pb::Invocation& invocation) {
+Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records, const pb::Invocation& invocation,
+                        WriteCheckRunner* check_runner) {
   const pb::Command& command = invocation.command();
   // An unfinished migration is abandoned, and the steps of the new one accept the records of both its formats.
   const auto unfinished = read_migration(records);
@@ -165,7 +170,7 @@ Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records,
     state.set_source_format(std::min(state.source_format(), unfinished->source_format()));
   }
   state.set_cursor(find_prepared_cursor(records, command, module));
-  StepRunner runner(records, invocation);
+  StepRunner runner(records, invocation, check_runner);
   Migration migration(state, outgoing ? outgoing->get() : nullptr, module);
   migration.run_steps(runner, kResultBytes);
   WriteLayer writes = migration.describe_progress(runner, outgoing_wasm);
@@ -241,8 +246,10 @@ Result<pb::WriteSet> activate_embedded_module(RecordSet records, const EmbeddedM
   pb::Invocation invocation;
   invocation.mutable_command()->set_body(std::string(module.wasm));
   pb::WriteSet write_set;
-  for (auto* run_steps = activate_module;; run_steps = continue_migration) {
-    const Outcome result = run_steps(modules, SpeculativeRecords(records), invocation);
+  for (bool is_first = true;; is_first = false) {
+    const SpeculativeRecords base(records);
+    const Outcome result = is_first ? activate_module(modules, base, invocation, /*check_runner=*/nullptr)
+                                    : continue_migration(modules, base, invocation);
     if (result.verdict() != Outcome::OK)
       return Error{parse_error_code(result.error().code()), result.error().message()};
     apply_writes(records, result.writes());

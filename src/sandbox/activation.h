@@ -3,14 +3,16 @@
 #include "records/record_set.h"
 #include "sandbox/module_cache.h"
 #include "sandbox/speculative_records.h"
+#include "sandbox/write_check_runner.h"
 
 // Replaces the active module and migrates the records. docs/upgrades.md describes the steps.
 namespace clustermap::sandbox {
 
 // Runs every step on a private overlay, so a failure writes nothing. The result switches the module and has the writes
-// of the first steps. If more remain, it also writes kMigrationKey.
+// of the first steps. If more remain, it also writes kMigrationKey. `check_runner`, unless null, sees the writes of
+// all.
 pb::InvocationResult activate_module(ModuleCache& modules, const SpeculativeRecords& records,
-                                     const pb::Invocation& invocation);
+                                     const pb::Invocation& invocation, WriteCheckRunner* check_runner);
 // Returns the writes of the next steps after those that kMigrationKey records.
 pb::InvocationResult continue_migration(ModuleCache& modules, const SpeculativeRecords& records,
                                         const pb::Invocation& invocation);

@@ -1,6 +1,5 @@
 #include "sandbox/executor.h"
 
-#include <sys/time.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -21,10 +20,6 @@ namespace {
 // While requests are waiting, results leave in one write per interval.
 constexpr auto kFlushInterval = std::chrono::milliseconds(1);
 constexpr size_t kSignalStackBytes = 256 << 10;
-// The CPU time after which a WriteCheck counts as an endless loop. Each term is over 20 times what the check needs.
-constexpr std::chrono::microseconds kMinCheckCpuLimit = std::chrono::milliseconds(500);
-constexpr std::chrono::microseconds kCheckCpuLimitPerWrite{500};
-constexpr std::chrono::microseconds kCheckCpuLimitPerByte{1};
 
 // The events that are not written yet. It is global because the handler of fatal signals completes it.
 struct {
@@ -32,12 +27,14 @@ struct {
   std::string frames;
   std::array<std::string, kStageNames.size()> fault_frames;
   std::atomic<bool> is_invoking = false;  // `frames` does not change while this is true.
+  WriteCheckRunner* check_runner = nullptr;
 } output;
 
 // Writes the earlier results first, so that the owner can attribute the fault to one invocation.
 void report_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
   // A signal from another process says nothing about the invocation. abort() may not signal, so it traps.
-  if (output.is_invoking && info->si_code > 0 && write_all(output.descriptor, output.frames)) {
+  if (output.is_invoking && info->si_code > 0 && !output.check_runner->try_attribute_failure_to_map() &&
+      write_all(output.descriptor, output.frames)) {
     write_all(output.descriptor, output.fault_frames[static_cast<size_t>(HostCalls::get_latest_stage())]);
   }
   _exit(128 + signal_number);
@@ -69,38 +66,11 @@ void flush_output() {
   output.frames.clear();
 }
 
-// A repair must be able to write anything, and a migration that has begun must end.
-bool needs_write_check(const pb::Invocation& invocation) {
-  const pb::Command::Kind kind = invocation.command().kind();
-  return invocation.operation() == pb::Invocation::APPLY &&
-         (kind == pb::Command::MAP || kind == pb::Command::ADD_MEMBER || kind == pb::Command::UPDATE_MEMBER);
-}
-
-// Raises SIGVTALRM after `limit` of CPU time in user mode, or never if it is 0.
-void set_cpu_limit(std::chrono::microseconds limit) {
-  const itimerval timer{
-      .it_value = {.tv_sec = limit.count() / std::micro::den, .tv_usec = limit.count() % std::micro::den}};
-  check_system_call(setitimer(ITIMER_VIRTUAL, &timer, nullptr), "setitimer");
-}
-
-void run_write_check(WriteCheck check_writes, const Writes& writes) {
-  std::chrono::microseconds limit = kMinCheckCpuLimit;
-  for (const pb::Write& write : writes) {
-    limit += kCheckCpuLimitPerWrite + kCheckCpuLimitPerByte * static_cast<int64_t>(write.value().size());
-  }
-  set_cpu_limit(limit);
-  check_writes(writes);
-  set_cpu_limit({});
-}
-
 // An exception is a fault of the host, unless the machine lacks a resource.
-pb::InvocationResult run_invocation(Invoker& invoker, SpeculativeRecords& records, const pb::Invocation& invocation,
-                                    WriteCheck check_writes) try {
+pb::InvocationResult run_invocation(Invoker& invoker, SpeculativeRecords& records,
+                                    const pb::Invocation& invocation) try {
   output.is_invoking = true;
-  pb::InvocationResult result = invoker.run_invocation(records, invocation);
-  if (check_writes != nullptr && !result.writes().empty() && needs_write_check(invocation)) {
-    run_write_check(check_writes, result.writes());
-  }
+  pb::InvocationResult result = invoker.run_invocation(records, invocation, output.check_runner);
   output.is_invoking = false;
   return result;
 } catch (const std::bad_alloc&) {
@@ -113,7 +83,8 @@ pb::InvocationResult run_invocation(Invoker& invoker, SpeculativeRecords& record
 
 }  // namespace
 
-void run_executor(int descriptor, Invoker& invoker, WriteCheck check_writes) {
+void run_executor(int descriptor, Invoker& invoker, WriteCheckRunner& check_runner) {
+  output.check_runner = &check_runner;
   output.descriptor = descriptor;
   close_range(STDERR_FILENO + 1, descriptor - 1, 0);
   close_range(descriptor + 1, ~0U, 0);
@@ -126,23 +97,32 @@ void run_executor(int descriptor, Invoker& invoker, WriteCheck check_writes) {
   RequestReader reader(descriptor);
   SharedEpochDecoder decoder(kAllSections, /*keeps_descriptors=*/false);
   SpeculativeRecords records;
+  uint64_t applied_index = 0;  // Of the latest command whose writes `records` have.
   std::chrono::steady_clock::time_point flush_deadline;
   while (true) {
     if (!reader.has_request() || std::chrono::steady_clock::now() >= flush_deadline) flush_output();
     const pb::WorkerRequest& request = reader.read_request();
     if (request.has_invocation()) {
       if (output.frames.empty()) flush_deadline = std::chrono::steady_clock::now() + kFlushInterval;
-      *event.mutable_result() = run_invocation(invoker, records, request.invocation(), check_writes);
-      if (request.invocation().operation() == pb::Invocation::APPLY) encode_outcome(*event.mutable_result());
+      *event.mutable_result() = run_invocation(invoker, records, request.invocation());
+      if (request.invocation().operation() == pb::Invocation::APPLY) {
+        encode_outcome(*event.mutable_result());
+        applied_index = request.invocation().command_index();
+      }
       event.set_is_interpreting(invoker.is_interpreting());
       append_frame(output.frames, event);
     } else if (request.has_install()) {
       const pb::SharedEpoch& shared = request.install().records();
       auto state = decoder.open_epoch(shared, reader.take_descriptors(shared.descriptor_count()));
       if (!state) _exit(1);
+      if (request.install().command_index() > applied_index) {
+        applied_index = request.install().command_index();
+        check_runner.discard_indexes();
+      }
       records.install_records(request.install().command_index(), std::move(state->records));
     } else {
       records.discard_speculative_writes();
+      check_runner.discard_indexes();
     }
   }
 }

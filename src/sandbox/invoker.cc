@@ -99,7 +99,8 @@ void hide_dry_run_version(Outcome& result) {
 
 }  // namespace
 
-Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocation& invocation) {
+Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocation& invocation,
+                                WriteCheckRunner* check_runner) {
   Outcome result = [&] {
     if (invocation.command().requires_admin_token() && !has_admin_token(records, invocation)) {
       return make_error_result(Outcome::FORBIDDEN,
@@ -110,7 +111,7 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
       case pb::Command::MAP:
         return run_active_module(records, invocation);
       case pb::Command::ACTIVATE_MODULE:
-        return activate_module(modules_, records, invocation);
+        return activate_module(modules_, records, invocation, check_runner);
       case pb::Command::CONTINUE_MIGRATION:
         if (invocation.command().preparation_action() >= pb::Command::START) {
           return run_preparation_command(modules_, records, invocation);
@@ -136,6 +137,7 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
         invocation.command().kind() != pb::Command::ACTIVATE_MODULE) {
       track_writes(modules_, records, invocation, *result.mutable_writes());
     }
+    if (check_runner != nullptr) check_runner->check_result(invocation, result.writes(), records);
     records.add_speculative_writes(invocation.command_index(), result.writes());
   } else if (result.preconditions().empty()) {
     result.clear_writes();

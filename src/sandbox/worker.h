@@ -11,6 +11,6 @@ namespace clustermap::sandbox {
 // The process must have no other thread. It exits when the socket closes, without running exit handlers, whose system
 // calls are forbidden by then. With an empty `module_directory`, no module is kept.
 [[noreturn]] int run_worker(int descriptor, const std::filesystem::path& module_directory,
-                            const EmbeddedModule& embedded_module, WriteCheck check_writes = nullptr);
+                            const EmbeddedModule& embedded_module, WriteCheck* write_check = nullptr);
 
 }  // namespace clustermap::sandbox

@@ -1,7 +1,9 @@
 """A command whose writes make native code fail is rejected, and no process but the workers notices it."""
 
+import base64
 import itertools
 import subprocess
+import uuid
 
 import pytest
 
@@ -10,10 +12,10 @@ from harness import BINARY_DIRECTORY, wait_until
 from harness.floods import PUBLIC_KEY
 from harness.known_issues import check_promise, mark_known_issue
 from harness.load import list_items
-from harness.pools import create_pool
+from harness.pools import create_pool, delete_pool
 from harness.stability import expect_stable_cluster
-from harness.subscribers import grant_client
-from harness.upgrades import get_warning_codes
+from harness.subscribers import create_daemon, grant_client
+from harness.upgrades import finalize_upgrade, get_warning_codes, replace_program, switch_module
 
 STEPS = ("epoch", "delta", "snapshot", "index", "response", "timer")
 KINDS = ("throw", "abort", "null_dereference", "deep_recursion", "infinite_loop")
@@ -38,14 +40,19 @@ def make_batch(instance_id):
     return {"type": "batch", "commands": [make_fence("first"), make_fence(instance_id), make_fence("last")]}
 
 
+def read_injected_records(cluster, credentials):
+    epoch = cluster.apply_command(make_fence(uuid.uuid4().hex))["epoch"]
+    with Subscriber(cluster.client_config_file, credentials) as subscriber:
+        subscriber.wait_for_epoch(epoch)
+        return {key: value for key, value in subscriber.state.records.items() if b"inject." in key + value}
+
+
 def expect_rejection(cluster, credentials, command):
     with expect_stable_cluster(cluster):
+        expected_records = read_injected_records(cluster, credentials)
         answer = cluster.members[0].send_command(command).json
         assert (answer["status"], answer.get("error", {}).get("fault")) == ("rejected", "sandbox_failure")
-        epoch = cluster.apply_command(make_fence(str(answer["log_index"])))["epoch"]
-        with Subscriber(cluster.client_config_file, credentials) as subscriber:
-            subscriber.wait_for_epoch(epoch)
-            assert not any(b"inject." in key + value for key, value in subscriber.state.records.items())
+        assert read_injected_records(cluster, credentials) == expected_records
         for member in cluster.members:
             assert not {"feed_held", "record_quarantined"} & set(get_warning_codes(member))
     return answer
@@ -71,6 +78,80 @@ def test_a_daemon_is_checked(cluster, credentials, step):
 def test_a_grant_that_would_end_the_relays_at_its_admission_is_rejected(cluster, credentials):
     command = {"type": "client.grant", "name": "inject.admission.abort", "public_keys": [PUBLIC_KEY], "pools": {}}
     expect_rejection(cluster, credentials, command)
+
+
+def make_daemon_batch(daemon_id, host, **fields):
+    daemon = {"type": "daemon.create", "id": daemon_id, "host": host, "rack": "rack", "weight": 1} | fields
+    return {"type": "batch", "commands": [daemon, {"type": "daemon.mark_in", "id": daemon_id}], "force": True}
+
+
+def make_placement_pool(name_prefix):
+    """Its placement fails on a daemon of the class `name_prefix` whose host is the name of a bug."""
+    pool = {"type": "pool.create", "pg_count": 8, "size": 1, "force": True}
+    return pool | {"name": f"{name_prefix}.inject.placement.", "device_class": name_prefix}
+
+
+@pytest.mark.parametrize("last_record, daemon_id", [("pool", 4), ("daemon", 5)])
+def test_a_placement_that_fails_after_two_commands_rejects_the_second(cluster, credentials, last_record, daemon_id):
+    commands = [make_placement_pool(last_record), make_daemon_batch(daemon_id, "abort", device_class=last_record)]
+    first_command, second_command = reversed(commands) if last_record == "pool" else commands
+    cluster.apply_command(first_command)
+    expect_rejection(cluster, credentials, second_command)
+
+
+def test_the_pg_of_an_override_is_placed(cluster, credentials):
+    pool = make_placement_pool("override")
+    cluster.apply_command(make_daemon_batch(10, "heavy", device_class="override", weight=1000))
+    cluster.apply_command(make_daemon_batch(11, "stray_write", device_class="override", weight=0.000001))
+    cluster.apply_command(pool)
+    override = {"type": "override.set", "pool": pool["name"], "pg": 3, "daemons": [11], "force": True}
+    expect_rejection(cluster, credentials, override)
+
+
+def test_a_deletion_is_checked_unless_it_is_a_repair(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    (member,) = cluster.members
+    create_daemon(cluster, 7, host="inject.replacement.abort")
+    expect_rejection(cluster, grant_client(cluster, "vm"), {"type": "daemon.remove", "id": 7, "force": True})
+    cluster.run_program("repair", "--config", member.config_file, "--delete", "t/daemon/0000000007")
+    assert list_items(member, "/v1/daemons") == []
+
+
+def test_a_record_of_a_repair_is_checked(cluster):
+    assignment = "a/client/repaired=" + base64.b64encode(b"inject.epoch.stray_write").decode()
+    command = [BINARY_DIRECTORY / cluster.program, "repair", "--config", cluster.members[0].config_file]
+    with expect_stable_cluster(cluster):
+        result = subprocess.run([*command, "--put", assignment], capture_output=True, text=True)
+    assert result.returncode != 0 and "faulted twice" in result.stderr
+
+
+def test_a_record_of_a_migration_rejects_the_finalization(create_cluster):
+    """The next release adds an index whose keys have the clients' names."""
+    cluster = create_cluster("clustermapd", member_count=1)
+    (member,) = cluster.members
+    name = "inject.snapshot.abort"
+    grant_client(cluster, name)
+    replace_program(member, "clustermapd-next")
+    active_module = member.get_status()["active_module"]
+    wait_until(lambda: member.get("/v1/upgrade").json["can_finalize"], "the member to offer its module")
+    assert finalize_upgrade(member).get("error", {}).get("fault") == "sandbox_failure"
+    assert member.get_status()["active_module"] == active_module
+    cluster.apply_command({"type": "client.revoke", "name": name})
+    switch_module(member)
+
+
+def test_a_map_that_fails_without_a_command_does_not_reject_it(create_cluster):
+    cluster = create_cluster("clustermapd", member_count=1)
+    pool = make_placement_pool("hdd")
+    cluster.apply_command(pool)
+    cluster.apply_command(make_daemon_batch(0, "abort", device_class="hdd"))
+    create_pool(cluster, "inject.index.infinite_loop")
+    replace_program(cluster.members[0], "clustermapd-faults")
+    delete_pool(cluster, "inject.index.infinite_loop")
+    # The restart ends the suspension of the check.
+    replace_program(cluster.members[0], "clustermapd-faults")
+    cluster.apply_command(make_daemon_batch(1, "other", device_class="ssd"))
+    delete_pool(cluster, pool["name"])
 
 
 def test_the_fault_can_be_replayed(cluster, credentials, tmp_path):
@@ -117,6 +198,16 @@ def test_a_valid_batch_of_many_daemons_and_pools_is_no_fault(create_cluster):
 def test_a_bug_that_only_occurs_outside_the_workers_rejects_the_command(create_cluster, bug):
     cluster = create_cluster("clustermapd-faults", member_count=1)
     assert cluster.resolve_command(make_fence(f"unchecked.{bug}")).json["status"] == "rejected"
+
+
+@mark_known_issue("the check places only a sample of the PGs")
+def test_a_placement_outside_the_sample_rejects_the_command(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    for index in range(8):
+        create_pool(cluster, f"sampled{index}")
+    cluster.apply_command(make_placement_pool("hdd"))
+    answer = cluster.resolve_command(make_daemon_batch(0, "abort", device_class="hdd")).json
+    check_promise(answer["status"] == "rejected", "a map on which placement aborts was committed")
 
 
 @mark_known_issue("native code outside the steps has no quarantine")

@@ -1,9 +1,13 @@
 // Only the test builds link this file. A record whose key or value contains "inject.STEP.KIND" triggers a bug.
 // With "unchecked.STEP.KIND", the workers' check of the writes misses that bug, so the record is committed.
-// STEP may also be "admission", for the name of a client whose key is compared.
+// STEP may also be "admission", for the name of a client whose key is compared; "replacement", for the host of a daemon
+// whose record is replaced or deleted in the indexes; or "placement", for the name of a pool followed by the host of
+// the first daemon of a PG.
 #include <cstdlib>
 #include <stdexcept>
 
+#include "client/topology_index.h"
+#include "map/placement.h"
 #include "protocol/quarantine.h"
 
 namespace clustermap {
@@ -53,14 +57,38 @@ void run_requested_bug(std::string_view step_name, std::string_view key, std::st
 }  // namespace
 
 bool call_is_client_key(const RecordReader& records, std::string_view name,
-                        std::string_view public_key) asm("__real_" WRAPPED_SYMBOL);
+                        std::string_view public_key) asm("__real_" IS_CLIENT_KEY_SYMBOL);
 bool wrap_is_client_key(const RecordReader& records, std::string_view name,
-                        std::string_view public_key) asm("__wrap_" WRAPPED_SYMBOL);
+                        std::string_view public_key) asm("__wrap_" IS_CLIENT_KEY_SYMBOL);
 
 bool wrap_is_client_key(const RecordReader& records, std::string_view name, std::string_view public_key) {
   const bool is_listed = call_is_client_key(records, name, public_key);
   if (is_listed) run_requested_bug("admission", name, "");
   return is_listed;
+}
+
+decltype(map::locate_pg) call_locate_pg asm("__real_" LOCATE_PG_SYMBOL);
+decltype(map::locate_pg) wrap_locate_pg asm("__wrap_" LOCATE_PG_SYMBOL);
+
+Result<map::Placement> wrap_locate_pg(const RecordReader& records, const map::TopologyView& topology,
+                                      const fb::Pool& pool, uint32_t pg) {
+  Result<map::Placement> placement = call_locate_pg(records, topology, pool, pg);
+  const std::string_view name = map::to_view(pool.name());
+  if (!name.ends_with(".placement.") || !placement || placement->daemons.empty()) return placement;
+  if (const auto* daemon =
+          map::find_decoded<fb::Daemon>(records, map::make_daemon_key(map::encode_daemon_id(placement->daemons[0])))) {
+    run_requested_bug("placement", map::join_parts({name, map::to_view(daemon->host())}), "");
+  }
+  return placement;
+}
+
+using UpdateDaemon = void(client::TopologyIndexEditor*, const fb::Daemon*, const fb::Daemon*);
+UpdateDaemon call_update_daemon asm("__real_" UPDATE_DAEMON_SYMBOL);
+UpdateDaemon wrap_update_daemon asm("__wrap_" UPDATE_DAEMON_SYMBOL);
+
+void wrap_update_daemon(client::TopologyIndexEditor* editor, const fb::Daemon* previous, const fb::Daemon* current) {
+  if (previous != nullptr) run_requested_bug("replacement", map::to_view(previous->host()), "");
+  call_update_daemon(editor, previous, current);
 }
 
 }  // namespace clustermap
