@@ -20,9 +20,17 @@ subscribers connect directly, and return once a retry has indexed the newest epo
 Exiting was rejected without being built: an agent that restarts from its cache within a second would take its
 subscribers back before they fall back.
 
-A mark that is already set stays, because the agent cannot tell whether the record was repaired, and a direct connection
-could crash the applications. In that double fault, attached subscribers still wait for the agent.
+## After a failure on a record
 
-## Test
+A mark that was already set first stayed, so attached subscribers waited for an agent without memory even after the
+record's repair. The agent now looks up the records of its quarantine file in the newest epoch, which needs no index. Once
+they are gone, or if its failure was only an exception, it clears the mark and suspends with the code `limit_exceeded`. A
+library leaves its wait on that code; one of 0.4 does so only if it was still attached.
 
-`test_readers_of_an_agent_without_memory_connect_directly` in `tests/integration/test_subscriber_poison.py`.
+A crash that named no record releases nobody, because nothing shows its repair, and a direct connection could end the
+applications.
+
+## Tests
+
+`test_readers_of_an_agent_without_memory_connect_directly` and
+`test_readers_leave_an_agent_without_memory_after_the_repair_of_its_record` in `tests/integration/test_subscriber_poison.py`.

@@ -123,8 +123,10 @@ Status Attachment::handle_frame(std::string_view payload) {
   if (!link_.challenge.empty()) {
     if (event.has_greeting()) return handle_greeting(event.greeting());
     // Before it is authenticated, the peer cannot deny the subscriber.
-    const std::string& message = (event.has_suspension() ? event.suspension() : event.disconnect()).message();
-    const Error refusal{ErrorCode::kUnavailable, fmt::format("refused with {:?}", message)};
+    const auto& reason = event.has_suspension() ? event.suspension() : event.disconnect();
+    const Error refusal{
+        reason.code() == ErrorCode::kLimitExceeded ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable,
+        fmt::format("refused with {:?}", reason.message())};
     if (!event.has_suspension() || std::exchange(link_.is_suspended, true)) return refusal;
     // The agent ends the wait first, with its reason.
     start_timer(2 * kHandshakeTimeout, [this] { check_handshake(); });

@@ -26,6 +26,8 @@ inline bool is_denial(ErrorCode code) {
 inline SourceState get_state_after_disconnect(SourceState state, ErrorCode code) {
   if (state == SourceState::kDirect) return state;
   if (is_denial(code)) return SourceState::kAwaitingAgent;
+  // The agent lacks memory, and no longer fails on a record.
+  if (code == ErrorCode::kLimitExceeded) return SourceState::kAwaitingFallback;
   // An agent that the epoch ends at each start cannot repeat its cause.
   if (code == ErrorCode::kIndexFailed || state == SourceState::kAgentFailing) return SourceState::kAgentFailing;
   return SourceState::kAwaitingFallback;

@@ -96,6 +96,7 @@ class StepFailures {
   }
   // One failure of each input that has two.
   const std::vector<Failure>& get_quarantined() const { return quarantined_; }
+  const std::vector<Failure>& get_single_failures() const { return single_failures_; }
 
   // Indexing ends at the first quarantined record, so the number of such records does not matter to it.
   std::optional<std::string_view> find_suspended_kind() const {
@@ -377,6 +378,14 @@ bool is_quarantined(NativeStep step, std::string_view key, std::string_view valu
   if (quarantine == nullptr || get_failures(step).is_empty()) return false;
   const StepFailures& failures = get_failures(step);
   return failures.is_quarantined(hash_record(key, value)) || failures.find_suspended_kind() == get_kind(key);
+}
+
+std::optional<bool> has_failed_record(NativeStep step, const RecordReader& records) {
+  if (quarantine == nullptr || get_failures(step).get_single_failures().empty()) return std::nullopt;
+  return std::ranges::any_of(get_failures(step).get_single_failures(), [&](const Failure& failure) {
+    const auto value = records.find_record(failure.get_key());
+    return value && hash_record(failure.get_key(), *value) == failure.input_hash;
+  });
 }
 
 bool try_process_record(NativeStep step, std::string_view key, std::string_view value,

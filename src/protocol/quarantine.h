@@ -38,6 +38,10 @@ std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& fil
 
 bool is_quarantined(NativeStep step, std::string_view key, std::string_view value);
 
+// Whether `records` still have a record on which an earlier process has failed in `step`, even once. Returns nullopt if
+// no failure has named a record.
+std::optional<bool> has_failed_record(NativeStep step, const RecordReader& records);
+
 // Calls `process` and returns true, unless the record is quarantined.
 bool try_process_record(NativeStep step, std::string_view key, std::string_view value,
                         const std::function<void()>& process);

@@ -146,6 +146,30 @@ def test_readers_of_an_agent_without_memory_connect_directly(cluster, exits):
             reader.wait_until_attached().wait_for_epoch(epoch)
 
 
+@pytest.mark.parametrize("kind", ["throw", "abort"])
+def test_readers_leave_an_agent_without_memory_after_the_repair_of_its_record(create_cluster, kind):
+    cluster = create_cluster(member_count=1)
+    poison = f"inject.index.{kind}"
+    with Host(cluster, "host", "clustermapd-faults") as host:
+        create_pool(cluster, "data")
+        reader = host.attach_client("vm")
+        wait_until((host.agent.cache_directory / "snapshot").exists, "the agent's cache")
+        create_daemon(cluster, 0, host=poison)
+        reader.wait_for_status(error="index_failed")
+        if kind == "abort":
+            assert host.agent.process.wait(60) == -signal.SIGABRT
+            host.agent.stop()
+        # Pools are indexed before daemons.
+        create_pool(cluster, "inject.index.bad_alloc")
+        if kind == "abort":
+            host.agent.start("clustermapd-faults")
+        wait_until(lambda: "std::bad_alloc" in host.agent.log_file.read_text(), "the agent's error")
+        if kind == "abort":
+            reader.wait_for_status(error="index_failed", is_stale=True)
+        reader.wait_for_epoch(cluster.apply_command({"type": "daemon.remove", "id": 0, "force": True})["epoch"])
+        reader.wait_for_status(error="ok", is_stale=False, uses_agent=False)
+
+
 def test_an_agent_takes_the_newest_map_after_a_crash_on_a_delta(cluster, host):
     reader = host.attach_client("vm", program=READER)
     # The indexes of a whole map do not read this record.
