@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "client/cache_files.h"
@@ -124,14 +125,18 @@ void MapCache::store_permitted_sections(SectionMask sections) {
   store_file(kPermittedSectionsName, fmt::format("{}\n", sections));
 }
 
+// The file is a SHA-256 and the message. A damaged epoch could otherwise make every later list appear older.
 pb::Revocations MapCache::read_revocations() const {
+  const std::string contents = read_optional_file(directory_ / kRevocationsName);
+  const std::string_view message = std::string_view(contents).substr(std::min(contents.size(), sizeof(Digest)));
   pb::Revocations revocations;
-  if (!parse_message(read_optional_file(directory_ / kRevocationsName), revocations)) revocations.Clear();
+  if (!contents.starts_with(to_view(compute_sha256({message}))) || !parse_message(message, revocations)) return {};
   return revocations;
 }
 
 void MapCache::store_revocations(const pb::Revocations& revocations) {
-  store_file(kRevocationsName, revocations.SerializeAsString());
+  const std::string message = revocations.SerializeAsString();
+  store_file(kRevocationsName, std::string(to_view(compute_sha256({message}))) + message);
 }
 
 void MapCache::store_file(std::string_view name, std::string contents) {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "os/cancellation_blocker.h"
 #include "os/fork_blocker.h"
 
 namespace clustermap::os {
@@ -25,6 +26,7 @@ Registry& get_registry() {
 
 // The numbers stay in use, because their owners may still close them.
 void replace_descriptors() {
+  const CancellationBlocker cancellation_blocker;
   Registry& registry = get_registry();
   if (const int placeholder = open("/dev/null", O_RDONLY | O_CLOEXEC); placeholder >= 0) {
     for (const int descriptor : registry.descriptors) dup3(placeholder, descriptor, O_CLOEXEC);

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <thread>
 
+#include "os/cancellation_blocker.h"
+
 namespace clustermap::os {
 namespace {
 
@@ -41,6 +43,7 @@ void release_fork_lock(Clock::time_point deadline) {
 }
 
 void acquire_ticket_lock() {
+  const CancellationBlocker cancellation_blocker;  // Nothing would release the ticket of a cancelled thread.
   for (const int ticket = next_ticket++; current_ticket != ticket; std::this_thread::sleep_for(kPollInterval)) {
     if (const Clock::time_point deadline = fork_deadline; Clock::now() >= deadline) release_fork_lock(deadline);
   }

@@ -10,11 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from clustermap import Client, UnavailableError, UnknownOutcomeError
+from clustermap.config import load_config
 from clustermap.member_choice import MemberChoice
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.scripted_gateway import serve_responses
 from harness.subscribers import connect_daemon
+from harness.tokens import hash_token
 
 COMMAND = {"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}
 NO_QUORUM = (503, {"status": "refused", "error": {"code": "no_quorum", "message": "no majority"}})
@@ -75,6 +77,38 @@ def test_cancellation_after_the_rotation_of_its_own_token_names_the_remedy(creat
     ctl.run_command("token rotate admin --yes --secret-file new.token --request-id rotation")
     assert "new secret in --token-file" in ctl.run_command("command cancel rotation", 3).stderr
     assert ctl.get_json("command cancel rotation --token-file new.token")["status"] == "applied"
+
+
+@pytest.mark.parametrize("is_repetition", [True, False])
+def test_hint_for_a_secret_with_a_given_request_id_tells_whether_it_is_valid(create_cluster, is_repetition):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    command = "token create automation --role reader --ttl 1h --request-id creation"
+    if is_repetition:
+        ctl.run_command(command)
+
+    def drop_response(request_id, body):
+        ctl.cluster.resolve_command(body, request_id)
+
+    with serve_responses(ctl.cluster, drop_response) as address:
+        result = ctl.run_command(f"{command} --member {address} --timeout 1", 6)
+    secret = result.stdout.strip()
+    option = f"--token-sha256 {hash_token(secret)}"
+    assert option in result.stderr and "command cancel" not in result.stderr
+    ctl.run_command(f"{command} {option}", 3 if is_repetition else 0)
+    response = ctl.cluster.members[0].get("/v1/pools?consistency=linearizable", token=secret)
+    assert response.status == (401 if is_repetition else 200)
+
+
+@pytest.mark.parametrize("option", ["--token-file", "--config"])
+def test_pipe_is_read_once_for_all_members(create_cluster, option):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    config = load_config(ctl.cluster.client_config_file)
+    settings = config._asdict() | {"members": [f"{host}:{port}" for host, port in config.members]}
+    config_text = "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
+    text = config_text if option == "--config" else ctl.cluster.admin_token
+    command = f"blocklist add --client vm --instance-id 1 --wait {option} /dev/stdin"
+    assert "barrier" in ctl.get_json(command, 10, input_text=text)
+    ctl.run_command(f"member wait {option} /dev/stdin", input_text=text)
 
 
 @pytest.mark.parametrize("code", ["history_incomplete", "relay_stale"])

@@ -174,6 +174,13 @@ def test_a_daemon_peers_through_its_agent(create_cluster, start_program):  # noq
     assert epoch < member.get(f"/v1/daemons/0?min_epoch={lost_epoch}").json["item"]["lost_epoch"] <= lost_epoch
 
 
+def test_object_name_may_be_text(create_cluster):
+    with Daemons(create_cluster(member_count=1), pg_count=64) as daemons:
+        for name in (f"öbject-{index}" for index in range(10)):
+            expected_mapping = get_object_mapping(daemons.subscribers[0], POOL_ID, name.encode())
+            assert get_object_mapping(daemons.subscribers[0], POOL_ID, name) == expected_mapping
+
+
 def test_a_split_moves_no_object_and_a_merge_is_refused(create_cluster):
     cluster = create_cluster(member_count=3)
     with Daemons(cluster, pg_count=2) as daemons:

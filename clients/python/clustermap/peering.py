@@ -44,8 +44,9 @@ def get_pg_mapping(subscriber: Subscriber, pool_id: int, pg: int) -> PgMapping:
     return convert_mapping(mapping)
 
 
-def get_object_mapping(subscriber: Subscriber, pool_id: int, object_name: bytes) -> PgMapping:
-    """As get_pg_mapping(), for the PG of an object."""
+def get_object_mapping(subscriber: Subscriber, pool_id: int, object_name: bytes | str) -> PgMapping:
+    """As get_pg_mapping(), for the PG of an object. A str stands for its UTF-8 encoding, as in the REST API."""
+    object_name = object_name.encode() if isinstance(object_name, str) else object_name
     mapping = native.PgMapping()
     current_map = ctypes.byref(subscriber.get_native_map())
     arguments = ctypes.c_uint32(pool_id), object_name, ctypes.c_size_t(len(object_name)), ctypes.byref(mapping)

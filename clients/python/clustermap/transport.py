@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote, unquote, urlencode
 
-from clustermap.config import FilePath, load_config, load_token, parse_address
+from clustermap.config import ClientConfig, FilePath, load_config, load_token, parse_address
 from clustermap.errors import ConfigError, RequestError, UnknownOutcomeError
 from clustermap.failover import Failover
 from clustermap.gateway_connection import Gateway, Request
@@ -47,7 +47,7 @@ class Transport:
 
     def __init__(
         self,
-        config_file: FilePath | None = None,
+        config_file: FilePath | ClientConfig | None = None,
         *,
         token: str | None = None,
         token_file: FilePath | None = None,
@@ -56,7 +56,7 @@ class Transport:
         linearizable: bool = False,
         min_epoch: int | None = None,
     ) -> None:
-        self.config = load_config(config_file)
+        self.config = config_file if isinstance(config_file, ClientConfig) else load_config(config_file)
         self.timeout_s = timeout_s
         self.linearizable = linearizable
         self.min_epoch = min_epoch

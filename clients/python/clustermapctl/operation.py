@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from clustermap import Client
+from clustermap.config import ClientConfig, load_config, load_token
 from clustermap.transport import quote_segment
 
 EXIT_UNHEALTHY = 9
@@ -68,10 +69,17 @@ class Invocation:
     def client(self) -> Client:
         return self.create_client(self.options.member)
 
+    @functools.cached_property
+    def _config_and_token(self) -> tuple[ClientConfig, str]:
+        """Either file may be a pipe, which can be read only once."""
+        config = load_config(self.options.config)
+        return config, load_token(config, self.options.token_file)
+
     def create_client(self, members: Sequence[str] | None) -> Client:
+        config, token = self._config_and_token
         return Client(
-            self.options.config,
-            token_file=self.options.token_file,
+            config,
+            token=token,
             members=members,
             timeout_s=self.options.timeout,
             linearizable=self.options.consistency is not None,

@@ -149,12 +149,19 @@ def submit_token_secret(invocation: Invocation) -> Any:
             raise UsageError("--secret-file and --token-sha256 exclude each other")
         return submit_command(invocation, build_command(invocation))
     token = os.urandom(_TOKEN_BYTE_COUNT).hex()
-    command = build_command(invocation, token_sha256=hashlib.sha256(token.encode()).hexdigest())
+    # A repetition with --token-sha256 must send the same body.
+    options.token_sha256 = hashlib.sha256(token.encode()).hexdigest()
+    command = build_command(invocation)
     if options.dry_run:
         return submit_command(invocation, command)
     confirm_commands(invocation, [command])
     client, request_id = invocation.client, invocation.begin_write()
     invocation.recovery_hint = f"the token is valid if `clustermapctl command cancel {request_id}` reports applied"
+    if options.request_id:
+        invocation.recovery_hint = (
+            "an earlier run with this request id may have set another secret. This one is valid only if the same "
+            f"command succeeds with `--token-sha256 {options.token_sha256}` and without --secret-file"
+        )
     secret_fields = {"secret_file": options.secret_file} if options.secret_file else {"token": token}
     if options.secret_file:
         write_private_file(options.secret_file, f"{token}\n".encode())

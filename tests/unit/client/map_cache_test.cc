@@ -180,5 +180,23 @@ TEST_F(MapCacheTest, WritesTheLastEpochAfterAnErrorWithoutAnotherEpoch) {
   EXPECT_EQ(reopen_cache(), 2);
 }
 
+// A damaged epoch would make the subscription ignore every later list.
+TEST_F(MapCacheTest, DamagedRevocationsAreNotUsed) {
+  pb::Revocations revocations;
+  revocations.set_epoch(1000);
+  revocations.add_subjects("relay-a");
+  cache->store_revocations(revocations);
+  EXPECT_EQ(cache->read_revocations().SerializeAsString(), revocations.SerializeAsString());
+  const std::string contents = os::read_file(directory / "revocations");
+  for (size_t index = 0; index < contents.size(); ++index) {
+    std::string changed_contents = contents;
+    changed_contents[index] ^= 0x40;
+    for (const std::string& damaged_contents : {changed_contents, contents.substr(0, index)}) {
+      std::ofstream(directory / "revocations") << damaged_contents;
+      EXPECT_EQ(cache->read_revocations().epoch(), 0) << index;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace clustermap::client
