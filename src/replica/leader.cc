@@ -30,12 +30,23 @@ bool affects_quorum(const pb::Command& command) {
   return is_membership_command(command) || !list_denied_keys(command).empty();
 }
 
+bool needs_snapshot(const Context& context, MemberId member_id) {
+  const paxos::LogIndex last_index = context.core.get_peer_status(member_id).last_index;
+  return last_index < context.core.get_last_index() && !context.core.get_entry(last_index + 1);
+}
+
+// Such a voter gets no entry that it could sync. One of release 0.4 does not report whether its disk works.
+bool will_vote_after_download(const Context& context, MemberId member_id, bool is_forced) {
+  const pb::MemberStatus& status = context.members.get_status(member_id);
+  if (status.state() != "follower") return false;
+  return status.has_syncs_during_download() ? status.syncs_during_download()
+                                            : is_forced && needs_snapshot(context, member_id);
+}
+
 // A member that is stopped or lags behind the log may defer the results of its next snapshot.
 bool may_lack_request_ids(const Context& context, MemberId member_id) {
   if (member_id == context.member_id) return false;
-  const paxos::LogIndex last_index = context.core.get_peer_status(member_id).last_index;
-  const bool needs_snapshot = last_index < context.core.get_last_index() && !context.core.get_entry(last_index + 1);
-  return needs_snapshot || !context.is_reachable(member_id) ||
+  return needs_snapshot(context, member_id) || !context.is_reachable(member_id) ||
          context.members.get_status(member_id).lacks_request_ids();
 }
 
@@ -57,9 +68,12 @@ std::optional<pb::CommandError> check_remaining_request_ids(const Context& conte
                                 removed_id, incomplete_count, voter_count));
 }
 
-// Checks that the voters which satisfy `has_working_disk` are a majority after a removal or a denial of keys.
+// Checks that the voters which satisfy `syncs_log` or download are a majority after a removal or a denial of keys.
 Status check_remaining_quorum(const Context& context, const pb::Command& command,
-                              const std::function<bool(MemberId)>& has_working_disk) {
+                              const std::function<bool(MemberId)>& syncs_log) {
+  const auto has_working_disk = [&](MemberId id) {
+    return syncs_log(id) || will_vote_after_download(context, id, command.is_forced());
+  };
   if (!is_membership_command(command)) return check_key_denial(context, list_denied_keys(command), has_working_disk);
   if (command.kind() != pb::Command::REMOVE_MEMBER) return {};
   pb::PaxosConfiguration remaining;

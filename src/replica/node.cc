@@ -11,14 +11,17 @@ namespace {
 
 // This row exists while the stored state is at least as new as every epoch that this member has served.
 constexpr const char* kCaughtUpKey = "caught_up";
+// No row has this key. Its deletion gives an fsync something to write.
+constexpr const char* kDiskProbeKey = "disk_probe";
+constexpr Duration kDiskProbeInterval = std::chrono::milliseconds(500);
 constexpr Duration kTrimInterval = std::chrono::seconds(1);
 constexpr Duration kTrimStepInterval = std::chrono::milliseconds(5);
 constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
 constexpr Duration kNeededEpochLifetime = std::chrono::minutes(10);
-// A member whose disk delays a seal for longer reports that its data is stale.
+// A member whose disk delays a seal for longer reports no quorum, and so refuses writes.
 constexpr Duration kMaxPublicationDelay = std::chrono::seconds(2);
-// Relays get an epoch before its local sync only while a sync takes longer.
-constexpr Duration kMaxAwaitedSyncDelay = std::chrono::milliseconds(20);
+// The usual delay of the disk is added up to this limit, because a steadily slow disk still commits writes.
+constexpr Duration kMaxSteadyPublicationDelay = std::chrono::seconds(3);
 // Large epochs alone, on a disk that keeps up, must not pause the log.
 constexpr Duration kMinBacklogDelay = std::chrono::milliseconds(500);
 // The time for which the process was stopped must not count against a command or a peer.
@@ -136,7 +139,7 @@ void Node::handle_peer_disconnection(MemberId peer_id) {
 
 void Node::handle_write_progress(const store::WriteProgress& progress) {
   buffer_.release_batches(progress.written_sequence);
-  synced_sequence_ = progress.synced_sequence;
+  if (std::exchange(synced_sequence_, progress.synced_sequence) < progress.synced_sequence) sync_time_ = context_.now;
   std::optional<paxos::WriteSequence> synced_write;
   for (; !unsynced_writes_.empty() && unsynced_writes_.front().batch_sequence <= synced_sequence_;
        unsynced_writes_.pop_front()) {
@@ -226,7 +229,14 @@ void Node::flush_effects() {
   if (storage_failure_) return;
   snapshots_.continue_transfers(buffer_.get_unwritten_bytes(), is_publication_backlogged());
   is_state_changed_ |= snapshots_.take_state_change();
+  if (snapshots_.is_receiving() && context_.now >= next_disk_probe_time_) probe_disk();
   submit_writes();
+}
+
+void Node::probe_disk() {
+  next_disk_probe_time_ = context_.now + kDiskProbeInterval;
+  buffer_.add_mutation({store::Mutation::Kind::kDelete, store::Table::kState, kDiskProbeKey, {}});
+  buffer_.request_sync(store::Sync::kImmediate);
 }
 
 // The followers need the leader's prediction as soon as their own result, so its worker starts before the Accepts
@@ -241,8 +251,7 @@ void Node::propose_entries() {
 }
 
 void Node::publish_chosen_states() {
-  const bool is_disk_slow = synced_seal_announcer_.get_recent_delay() >= kMaxAwaitedSyncDelay;
-  chosen_seal_announcer_.publish_states(is_disk_slow ? buffer_.get_open_sequence() : synced_sequence_);
+  chosen_seal_announcer_.publish_states(is_sync_overdue() ? buffer_.get_open_sequence() : synced_sequence_);
 }
 
 void Node::publish_states() {
@@ -421,8 +430,11 @@ void Node::update_quorum() {
 }
 
 bool Node::has_quorum() const {
+  // A seal waits for one sync or for two.
+  const Duration steady_delay = 2 * synced_seal_announcer_.get_last_publication_delay();
+  const Duration max_delay = kMaxPublicationDelay + std::min(steady_delay, kMaxSteadyPublicationDelay);
   return quorum_seal_count_ && synced_seal_announcer_.get_seal_count() >= *quorum_seal_count_ &&
-         synced_seal_announcer_.get_state().epoch > 0 && synced_seal_announcer_.get_delay() < kMaxPublicationDelay &&
+         synced_seal_announcer_.get_state().epoch > 0 && synced_seal_announcer_.get_delay() < max_delay &&
          !core_->is_suspect();
 }
 
@@ -469,10 +481,14 @@ void Node::submit_writes() {
 }
 
 std::optional<Duration> Node::get_flush_delay() const {
-  if (!leader_) return std::nullopt;
-  const auto due_time = leader_->get_proposer().get_next_proposal_time();
-  const auto notice_delay = core_->get_notice_delay();
-  return due_time ? std::min(*due_time - context_.now, notice_delay.value_or(Duration::max())) : notice_delay;
+  Duration delay = Duration::max();
+  if (chosen_seal_announcer_.has_pending_states()) delay = synced_seal_announcer_.get_time_until_overdue();
+  if (leader_) {
+    if (const auto due_time = leader_->get_proposer().get_next_proposal_time())
+      delay = std::min(delay, *due_time - context_.now);
+    delay = std::min(delay, core_->get_notice_delay().value_or(delay));
+  }
+  return delay == Duration::max() ? std::nullopt : std::optional(delay);
 }
 
 pb::EncodedEpochsEvent::Epochs read_epoch_page(const store::History& history, const pb::HistoryQuery& query,

@@ -61,7 +61,7 @@ class Node {
   // Calls the handlers of the submissions that the leader has answered, which flush_effects() does too.
   void deliver_replies() { forwarder_.deliver_replies(); }
 
-  // The time until a paced entry or a commit notification is due on this leader.
+  // The time until a publication, or this leader's paced entry or commit notification, is due.
   std::optional<Duration> get_flush_delay() const;
   // True until a member whose disk was suspect has caught up. Such a member must serve no records and no history.
   bool is_suspect() const { return needs_catch_up_ || core_->is_suspect(); }
@@ -77,6 +77,10 @@ class Node {
   const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
     return (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_).get_state();
   }
+  // Stage::kChosen does not wait for the disk.
+  bool is_sync_overdue() const { return synced_seal_announcer_.get_time_until_overdue() <= Duration(); }
+  // As SealAnnouncer::set_recovered_state(), for Stage::kChosen. Call it before the first flush.
+  void set_recovered_state(EpochState state) { chosen_seal_announcer_.set_recovered_state(std::move(state)); }
   // These have the contracts of the paxos::Core methods of the same names.
   std::optional<paxos::Ballot> get_superseding_ballot() const {
     return std::max(core_->get_superseding_ballot(), snapshots_.get_superseding_ballot());
@@ -116,6 +120,8 @@ class Node {
   void report_results();
   void update_quorum();
   void send_member_status();
+  // For MemberStatus::syncs_during_download.
+  void probe_disk();
   void start_trimming();
   void submit_writes();
 
@@ -147,6 +153,8 @@ class Node {
   };
   std::deque<UnsyncedWrite> unsynced_writes_;
   uint64_t synced_sequence_ = 0;
+  Duration sync_time_ = paxos::kDistantPast;
+  Duration next_disk_probe_time_{};
   bool is_state_changed_ = false;
   uint64_t access_version_ = 0;
   std::optional<std::string> storage_failure_;

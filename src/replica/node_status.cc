@@ -7,6 +7,7 @@ namespace clustermap::replica {
 namespace {
 
 constexpr Duration kSlowDiskDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxSyncAge = std::chrono::seconds(2);
 
 void add_member_warnings(pb::ReplicaStatus& status) {
   bool offers_other_module = false;
@@ -46,6 +47,7 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
   status.set_key_sha256(host_.get_key_sha256());
   status.set_lacks_request_ids(lacks_request_ids());
+  status.set_syncs_during_download(snapshots_.is_receiving() && context_.now - sync_time_ < kMaxSyncAge);
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::State::kHalted) {
     status.set_state("failed");

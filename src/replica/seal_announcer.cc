@@ -6,6 +6,10 @@ namespace clustermap::replica {
 namespace {
 
 constexpr Duration kBarrierTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kSlowSyncDelay = std::chrono::milliseconds(20);
+// Scheduling alone can delay a sync by this time.
+constexpr Duration kMinOverdueDelay = std::chrono::milliseconds(2);
+constexpr int kOverdueFactor = 4;
 
 }  // namespace
 
@@ -25,7 +29,10 @@ void SealAnnouncer::add_sealed_state(uint64_t sequence, std::shared_ptr<const pb
 }
 
 void SealAnnouncer::publish_states(uint64_t sequence) {
-  if (!pending_.empty() && pending_.front().sequence <= sequence) last_publication_delay_ = get_delay();
+  if (!pending_.empty() && pending_.front().sequence <= sequence) {
+    const Duration delay = last_publication_delay_ = get_delay();
+    if (delay < kSlowSyncDelay) mean_publication_delay_ = (15 * mean_publication_delay_.value_or(delay) + delay) / 16;
+  }
   for (; !pending_.empty() && pending_.front().sequence <= sequence; pending_.pop_front()) {
     PendingState& pending = pending_.front();
     CHECK_INVARIANT(pending.state.epoch >= state_.epoch);
@@ -34,7 +41,9 @@ void SealAnnouncer::publish_states(uint64_t sequence) {
     seal_count_ = pending.seal_count;
     command_index_ = pending.command_index;
     pending_write_count_ -= pending.write_count;
-    if (pending.update && (pending.update->has_delta() || !is_new_epoch)) {
+    if (recovered_state_) {
+      if (state_.epoch >= recovered_state_->epoch) drop_recovered_state();
+    } else if (pending.update && (pending.update->has_delta() || !is_new_epoch)) {
       context_.host.publish_update(stage_, *pending.update);
     } else {
       context_.host.publish_snapshot(stage_);
@@ -44,6 +53,17 @@ void SealAnnouncer::publish_states(uint64_t sequence) {
     command_index_ = context_.sequencer.get_installed_index();
 }
 
+void SealAnnouncer::drop_recovered_state() {
+  recovered_state_.reset();
+  context_.host.publish_snapshot(stage_);
+}
+
+Duration SealAnnouncer::get_time_until_overdue() const {
+  if (last_publication_delay_ >= kSlowSyncDelay) return {};
+  const Duration overdue_delay = kOverdueFactor * mean_publication_delay_.value_or(kSlowSyncDelay);
+  return std::clamp(overdue_delay, kMinOverdueDelay, kSlowSyncDelay) - get_delay();
+}
+
 void SealAnnouncer::add_barrier(paxos::Urgency urgency, BarrierHandler handler) {
   const Duration deadline = context_.now + kBarrierTimeout;
   barriers_.push_back({context_.core.request_read(urgency), deadline, std::move(handler)});
@@ -51,6 +71,8 @@ void SealAnnouncer::add_barrier(paxos::Urgency urgency, BarrierHandler handler) 
 
 void SealAnnouncer::confirm_barriers(paxos::ReadTicket ticket) {
   const store::StateStore& store = context_.sequencer.get_store();
+  // The store now has every chosen epoch, so a later one belongs to another history.
+  if (recovered_state_ && store.get_state().epoch() < recovered_state_->epoch) drop_recovered_state();
   const uint64_t required_seal_count = store.get_state().seal_count() + (store.has_unsealed_writes() ? 1 : 0);
   while (confirmed_barrier_count_ < barriers_.size() && barriers_[confirmed_barrier_count_].ticket <= ticket) {
     Barrier& barrier = barriers_[confirmed_barrier_count_++];

@@ -17,19 +17,25 @@ class SealAnnouncer {
   // Publishes the states up to write batch `sequence`.
   void publish_states(uint64_t sequence);
 
+  // Publishes `state`, which an earlier process has published ahead of the store, until the store has reached it.
+  void set_recovered_state(EpochState state) { recovered_state_ = std::move(state); }
+
   void add_barrier(paxos::Urgency urgency, BarrierHandler handler);
   void confirm_barriers(paxos::ReadTicket ticket);
   // Calls the handlers of the barriers that have passed or timed out; without `may_wait`, of all barriers.
   void finish_barriers(bool may_wait);
 
-  const EpochState& get_state() const { return state_; }
+  const EpochState& get_state() const { return recovered_state_ ? *recovered_state_ : state_; }
   uint64_t get_seal_count() const { return seal_count_; }
   // A command up to which the published state has all writes. It covers every barrier that has passed.
   CommandIndex get_command_index() const { return command_index_; }
   // How long the oldest unpublished seal has waited for the disk.
   Duration get_delay() const { return pending_.empty() ? Duration() : context_.now - pending_.front().seal_time; }
-  // As get_delay(), but at least as long as the last publication has waited.
-  Duration get_recent_delay() const { return std::max(get_delay(), last_publication_delay_); }
+  Duration get_last_publication_delay() const { return last_publication_delay_; }
+  // The time after which the oldest unpublished seal has waited much longer than is usual for this disk. It is not
+  // positive while the disk is slow.
+  Duration get_time_until_overdue() const;
+  bool has_pending_states() const { return !pending_.empty(); }
   // The writes of the unpublished states, each of which retains the memory of the records that it replaced.
   uint64_t get_pending_write_count() const { return pending_write_count_; }
 
@@ -51,9 +57,12 @@ class SealAnnouncer {
     CommandIndex command_index = 0;  // The last installed command at the confirmation.
   };
 
+  void drop_recovered_state();
+
   const Context& context_;
   const Stage stage_;
   EpochState state_;
+  std::optional<EpochState> recovered_state_;
   uint64_t seal_count_;
   CommandIndex command_index_ = context_.sequencer.get_installed_index();
   std::deque<PendingState> pending_;
@@ -61,6 +70,7 @@ class SealAnnouncer {
   std::deque<Barrier> barriers_;
   size_t confirmed_barrier_count_ = 0;
   Duration last_publication_delay_{};
+  std::optional<Duration> mean_publication_delay_;  // Of the publications that were not slow.
 };
 
 }  // namespace clustermap::replica

@@ -3,6 +3,8 @@
 namespace clustermap::replica {
 
 void SyncMonitor::update_progress() {
+  // The voters outside the first majority sync the probe a little later.
+  if (context_.core.get_commit_index() < probe_index_) next_probe_time_ = context_.now + kProbeInterval;
   for (const pb::PaxosMember& member : context_.core.get_configuration().members()) {
     if (member.learner()) continue;
     const paxos::PeerStatus status = context_.core.get_peer_status(member.id());
@@ -12,23 +14,30 @@ void SyncMonitor::update_progress() {
     if (status.durable_index > progress.baseline_index) {
       progress.baseline_index = status.durable_index;
       progress.sync_time = context_.now;
+      const Duration sync_duration = context_.now - progress.wait_start_time;
+      progress.stall_timeout = kStallTimeout + (sync_duration < kMaxSyncDuration ? sync_duration : Duration());
     }
     if (has_synced || status.durable_index >= status.last_index) progress.wait_start_time = context_.now;
   }
 }
 
 void SyncMonitor::propose_probe() {
-  if (context_.now >= next_probe_time_ && context_.core.propose({})) next_probe_time_ = context_.now + kProbeInterval;
+  // A second probe in progress would delay the command by one more sync.
+  if (context_.now < next_probe_time_ || context_.core.get_commit_index() < probe_index_) return;
+  if (const auto index = context_.core.propose({})) {
+    probe_index_ = *index;
+    next_probe_time_ = context_.now + kProbeInterval;
+  }
 }
 
 bool SyncMonitor::is_stalled(MemberId voter_id) const {
   const auto voter = voters_.find(voter_id);
-  return voter != voters_.end() && context_.now - voter->second.wait_start_time >= kStallTimeout;
+  return voter != voters_.end() && context_.now - voter->second.wait_start_time >= voter->second.stall_timeout;
 }
 
 bool SyncMonitor::has_synced_recently(MemberId voter_id) const {
   const auto voter = voters_.find(voter_id);
-  return voter != voters_.end() && context_.now - voter->second.sync_time < kStallTimeout;
+  return voter != voters_.end() && context_.now - voter->second.sync_time < voter->second.stall_timeout;
 }
 
 }  // namespace clustermap::replica

@@ -12,15 +12,17 @@ class SyncMonitor {
   explicit SyncMonitor(const Context& context) : context_(context) {}
 
   void update_progress();
-  // Proposes an empty entry, which every voter has to sync, unless it has just done so.
+  // Proposes an empty entry, which every voter has to sync, unless the last one is recent or not chosen yet.
   void propose_probe();
-  // Whether the voter has unsynced entries, and has synced none for kStallTimeout.
+  // Whether the voter has unsynced entries, and has synced none for its `stall_timeout`.
   bool is_stalled(MemberId voter_id) const;
-  // Whether the voter has synced an entry within kStallTimeout.
+  // Whether the voter has synced an entry within its `stall_timeout`.
   bool has_synced_recently(MemberId voter_id) const;
 
  private:
   static constexpr Duration kStallTimeout = std::chrono::seconds(2);
+  // A longer sync was a stall, because no write waits for it.
+  static constexpr Duration kMaxSyncDuration = std::chrono::seconds(8);
   static constexpr Duration kProbeInterval = std::chrono::milliseconds(250);
 
   struct Progress {
@@ -29,11 +31,13 @@ class SyncMonitor {
     paxos::LogIndex baseline_index;
     Duration wait_start_time;  // For the next sync.
     Duration sync_time = paxos::kDistantPast;
+    Duration stall_timeout = kStallTimeout;  // Plus the duration of the last sync.
   };
 
   const Context& context_;
   std::map<MemberId, Progress> voters_;
   Duration next_probe_time_{};
+  paxos::LogIndex probe_index_ = 0;
 };
 
 }  // namespace clustermap::replica

@@ -190,7 +190,7 @@ def lose_published_epoch(create_cluster, mount_disk, has_data_disk):
     with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
         subscriber.wait_for_epoch(epoch)
     if has_data_disk:
-        wait_until(lambda: int.from_bytes((member.directory / "published.bin").read_bytes()) >= epoch, "its record")
+        wait_until(lambda: subscriber.state.hash in (member.directory / "published.bin").read_bytes(), "its record")
     cut_power(cluster.members, [disk])
     member.start()
     return cluster, epoch, Subscriber(cluster.client_config_file, credentials, addresses=addresses)
@@ -200,16 +200,31 @@ def lose_published_epoch(create_cluster, mount_disk, has_data_disk):
 def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_disk, has_data_disk):
     cluster, epoch, subscriber = lose_published_epoch(create_cluster, mount_disk, has_data_disk)
     with subscriber:
-        wait_until(lambda: subscriber.receive_update(0.1) or "has lost epoch" in str(subscriber.last_error), "a result")
-        first_epoch = subscriber.state.epoch
-        check_promise(first_epoch == 0 or first_epoch >= epoch, f"epoch {first_epoch} follows epoch {epoch}")
-        cluster.start()
-        subscriber.wait_for_epoch(epoch)
-
-
-@mark_known_issue("stale service without quorum takes precedence over an epoch that a slow disk has lost")
-def test_member_that_lost_a_published_epoch_serves_it_without_quorum(create_cluster, mount_disk):
-    _, epoch, subscriber = lose_published_epoch(create_cluster, mount_disk, has_data_disk=True)
-    with subscriber:
-        wait_until(lambda: subscriber.receive_update(0.1), "a stale map", timeout_s=30)
+        subscriber.wait_for_epoch(1)
         check_promise(subscriber.state.epoch >= epoch, f"epoch {subscriber.state.epoch} follows epoch {epoch}")
+        cluster.start()
+        subscriber.wait_for_epoch(create_daemons(cluster, [1])["epoch"])
+
+
+@pytest.mark.parametrize("damage", ["incomplete_record", "wrong_hash"])
+def test_member_that_lost_a_published_epoch_serves_it_without_quorum(create_cluster, mount_disk, damage):
+    """The member restarts a second time, with a damaged published.bin."""
+    cluster, epoch, subscriber = lose_published_epoch(create_cluster, mount_disk, has_data_disk=True)
+    member = cluster.members[2]
+    stored_hash = wait_until(lambda: read_replica_status(member), "the status").hash
+    member.kill()
+    file = member.directory / "published.bin"
+    contents = file.read_bytes()
+    if damage == "wrong_hash":
+        file.write_bytes(contents.replace(stored_hash, bytes(len(stored_hash))))
+    else:
+        file.write_bytes(contents + contents[:20])
+    member.start()
+    with subscriber:
+        if damage == "wrong_hash":
+            wait_until(
+                lambda: subscriber.receive_update(0.1) or "has lost epoch" in str(subscriber.last_error), "a result"
+            )
+            assert subscriber.state.epoch == 0
+        wait_until(lambda: subscriber.receive_update(0.1), "a stale map", timeout_s=30)
+        assert subscriber.state.epoch == (epoch - 1 if damage == "wrong_hash" else epoch)

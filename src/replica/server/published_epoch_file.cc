@@ -10,22 +10,29 @@ namespace {
 
 // Restarted members normally have a quorum by then. A longer refusal would end stale service in an outage.
 constexpr std::chrono::seconds kRefusalTimeout{10};
+constexpr size_t kMaxObsoleteBytes = 4 << 20;
 
-EpochNumber read_epoch(const std::filesystem::path& path) try {
-  const std::string bytes = os::read_file(path);
-  return bytes.size() == store::kNumberBytes ? store::decode_number(bytes) : 0;
+std::string read_contents(const std::filesystem::path& path) try {
+  return os::read_file(path);
 } catch (const std::system_error&) {
-  return 0;
+  return "";
 }
 
-// Returns the message of a failure, or an empty string. Unlike a replacement, the write outlasts a crash of the process
-// before its sync has finished.
-std::string write_epoch(const std::filesystem::path& path, EpochNumber epoch) try {
-  const bool is_new = !std::filesystem::exists(path);
-  const os::File file(path, O_WRONLY | O_CREAT, 0600);
-  file.write_all(store::encode_number(epoch));
-  file.sync_to_disk();
-  if (is_new) os::sync_parent_directory(path);
+// Returns the message of a failure, or an empty string.
+std::string write_contents(const std::filesystem::path& path, const std::string& bytes, bool replaces_file) try {
+  if (replaces_file) {
+    os::write_file(path, bytes);
+  } else {
+    os::File(path, O_WRONLY | O_CREAT | O_APPEND, 0600).write_all(bytes);
+  }
+  return "";
+} catch (const std::system_error& error) {
+  return error.what();
+}
+
+std::string sync_contents(const std::filesystem::path& path, bool syncs_directory) try {
+  os::File(path, O_WRONLY).sync_to_disk();
+  if (syncs_directory) os::sync_parent_directory(path);
   return "";
 } catch (const std::system_error& error) {
   return error.what();
@@ -33,31 +40,104 @@ std::string write_epoch(const std::filesystem::path& path, EpochNumber epoch) tr
 
 }  // namespace
 
-PublishedEpochFile::PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, const Node& node)
+PublishedEpochFile::PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, Node& node)
     : path_(config.file.parent_path() / "published.bin"),
       node_(node),
       refusal_deadline_(net::Clock::now() + kRefusalTimeout),
-      epoch_(read_epoch(path_)),
-      writer_thread_(loop) {}
+      writer_thread_(loop),
+      sync_thread_(loop) {
+  const std::string contents = read_contents(path_);
+  std::string_view rest = contents;
+  EpochState state = node.get_published_state();
+  while (rest.size() >= store::kNumberBytes && store::decode_number(rest) <= rest.size() - store::kNumberBytes) {
+    const std::string_view record = rest.substr(0, store::kNumberBytes + store::decode_number(rest));
+    const auto delta = Delta::parse_bytes(record.substr(store::kNumberBytes));
+    if (!delta || delta->get_epoch() == 0) break;
+    rest.remove_prefix(record.size());
+    if (delta->get_epoch() <= state.epoch) continue;
+    // The hashes reject a damaged delta, and one of another history.
+    std::ignore = apply_delta(state, *delta);
+    add_record({delta->get_epoch(), std::string(record)});
+  }
+  if (rest.empty()) file_bytes_ = contents.size();
+  if (state.epoch == node.get_published_state().epoch) return;
+  spdlog::info("published_epoch_recovered epoch={}", state.epoch);
+  node.set_recovered_state(std::move(state));
+}
 
-void PublishedEpochFile::record_epoch() {
-  const EpochNumber epoch = node_.get_published_state(Stage::kChosen).epoch;
-  // A later epoch than that of a quorum belongs to another history, or the file is damaged.
-  if (node_.has_quorum()) epoch_ = std::min(epoch_, epoch);
-  if (epoch > node_.get_published_state(Stage::kSynced).epoch) epoch_ = std::max(epoch_, epoch);
-  if (epoch_ == written_epoch_ || std::exchange(is_writing_, true)) return;
-  written_epoch_ = epoch_;
-  writer_thread_.run_task(std::bind_front(write_epoch, path_, epoch_), [this](const std::string& error) {
-    is_writing_ = false;
-    if (!error.empty() && !std::exchange(has_logged_failure_, true))
-      spdlog::error("published_epoch_not_recorded error={}", error);
-    record_epoch();
-  });
+void PublishedEpochFile::add_record(Record record) {
+  record_bytes_ += record.bytes.size();
+  records_.push_back(std::move(record));
+}
+
+void PublishedEpochFile::record_delta(const pb::EpochDelta& delta) {
+  if (!node_.is_sync_overdue()) return;
+  const std::string bytes = delta.SerializeAsString();
+  add_record({delta.epoch(), store::encode_number(bytes.size()) + bytes});
+  ++unwritten_count_;
+  write_records();
+}
+
+void PublishedEpochFile::record_snapshot() {
+  pb::EpochDelta delta;
+  delta.set_epoch(node_.get_published_state(Stage::kChosen).epoch);
+  record_delta(delta);
+}
+
+void PublishedEpochFile::drop_synced_deltas() {
+  const auto is_obsolete = [this](EpochNumber epoch) {
+    if (epoch <= node_.get_published_state(Stage::kSynced).epoch) return true;
+    if (!node_.has_quorum() || epoch <= node_.get_published_state(Stage::kChosen).epoch) return false;
+    // A later epoch than that of a quorum belongs to another history, or the file is damaged.
+    needs_replacement_ = true;
+    return true;
+  };
+  for (; !records_.empty() && is_obsolete(records_.front().epoch); records_.pop_front())
+    record_bytes_ -= records_.front().bytes.size();
+  unwritten_count_ = std::min(unwritten_count_, records_.size());
+  write_records();
+}
+
+void PublishedEpochFile::write_records() {
+  if ((unwritten_count_ == 0 && !needs_replacement_) || std::exchange(is_writing_, true)) return;
+  const bool replaces_file =
+      std::exchange(needs_replacement_, false) || !file_bytes_ || *file_bytes_ > 2 * record_bytes_ + kMaxObsoleteBytes;
+  std::string bytes;
+  for (size_t index = replaces_file ? 0 : records_.size() - unwritten_count_; index < records_.size(); ++index)
+    bytes += records_[index].bytes;
+  unwritten_count_ = 0;
+  file_bytes_ = (replaces_file ? 0 : file_bytes_.value_or(0)) + bytes.size();
+  writer_thread_.run_task(std::bind_front(write_contents, path_, std::move(bytes), replaces_file),
+                          [this](const std::string& error) {
+                            is_writing_ = false;
+                            needs_sync_ = true;
+                            check_result(error);
+                            sync_file();
+                            write_records();
+                          });
+}
+
+void PublishedEpochFile::sync_file() {
+  if (!needs_sync_ || std::exchange(is_syncing_, true)) return;
+  needs_sync_ = false;
+  sync_thread_.run_task(std::bind_front(sync_contents, path_, !std::exchange(has_synced_directory_, true)),
+                        [this](const std::string& error) {
+                          is_syncing_ = false;
+                          check_result(error);
+                          sync_file();
+                        });
+}
+
+void PublishedEpochFile::check_result(const std::string& error) {
+  if (error.empty()) return;
+  file_bytes_.reset();
+  if (!std::exchange(has_logged_failure_, true)) spdlog::error("published_epoch_not_recorded error={}", error);
 }
 
 EpochNumber PublishedEpochFile::get_lost_epoch() const {
-  if (net::Clock::now() >= refusal_deadline_) return 0;
-  return epoch_ > node_.get_published_state(Stage::kChosen).epoch ? epoch_ : EpochNumber{};
+  if (records_.empty() || net::Clock::now() >= refusal_deadline_) return 0;
+  const EpochNumber epoch = records_.back().epoch;
+  return epoch > node_.get_published_state(Stage::kChosen).epoch ? epoch : EpochNumber{};
 }
 
 }  // namespace clustermap::replica

@@ -5,25 +5,48 @@
 
 namespace clustermap::replica {
 
-// Records beside config.toml the last epoch that the relays got before a slow store had synced it.
+// Records beside config.toml the epochs that the relays got before a slow store had synced them.
 class PublishedEpochFile {
  public:
-  PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, const Node& node);
+  // Passes the last recorded epoch that follows from its stored one to `node`.
+  PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, Node& node);
 
-  // Call it after each flush of the Node. A thread writes and syncs the file.
-  void record_epoch();
+  // Call these for each publication of Stage::kChosen. Threads write and sync the file.
+  void record_delta(const pb::EpochDelta& delta);
+  // Records only the number of the epoch.
+  void record_snapshot();
+  // Call it after each flush of the Node.
+  void drop_synced_deltas();
   // An epoch that an earlier process has published and that the Node lacks, or 0. Always 0 from 10 s after the start.
   EpochNumber get_lost_epoch() const;
 
  private:
+  struct Record {
+    EpochNumber epoch;
+    std::string bytes;  // The size of an encoded EpochDelta, and that message.
+  };
+
+  void add_record(Record record);
+  void write_records();
+  void sync_file();
+  void check_result(const std::string& error);
+
   const std::filesystem::path path_;
   const Node& node_;
   const net::Clock::time_point refusal_deadline_;
-  EpochNumber epoch_;
-  EpochNumber written_epoch_ = epoch_;
+  std::deque<Record> records_;  // Of the epochs that the store has not synced.
+  size_t record_bytes_ = 0;
+  size_t unwritten_count_ = 0;        // Of the last `records_`.
+  std::optional<size_t> file_bytes_;  // Absent if the file may end in an incomplete record.
+  bool needs_replacement_ = false;
+  bool has_synced_directory_ = false;
   bool is_writing_ = false;
+  bool is_syncing_ = false;
+  bool needs_sync_ = false;
   bool has_logged_failure_ = false;
+  // A write must not wait for a slow sync, because the page cache outlasts a crash of the process.
   net::BackgroundThread writer_thread_;
+  net::BackgroundThread sync_thread_;
 };
 
 }  // namespace clustermap::replica

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "base/revocation.h"
 #include "os/files.h"
 #include "paxos/configuration.h"
@@ -39,8 +41,10 @@ std::string write_files(const std::filesystem::path& member_directory, const Rec
       message = error.what();
     }
   };
-  try_write([&] { write_revocations(member_directory, records); });
+  // Each file needs two fsyncs.
+  auto revocations_write = std::async([&] { write_revocations(member_directory, records); });
   try_write([&] { record_tokens(member_directory, records, command_index, change_index); });
+  try_write([&] { revocations_write.get(); });
   return message;
 }
 

@@ -184,7 +184,9 @@ void RoleService::read_history(SessionId id, const Request& request) {
     return history_thread_.add_task(std::bind_front(&store::TransferSender::prepare_chunk, sender, request.backup()),
                                     [this, id, request, sender] { send_backup_chunk(id, request, sender); });
   }
-  const EpochNumber newest_epoch = node_.get_published_state(role_connection.get_stage()).epoch;
+  // The history lacks the epochs that were recovered from published.bin.
+  const EpochNumber newest_epoch = std::min(node_.get_published_state(role_connection.get_stage()).epoch,
+                                            node_.get_store().get_sealed_state().epoch);
   // The gateway authenticates by the synced state, and a later command may have revoked the reader's token.
   const CommandIndex last_index =
       role_connection.role == pb::ROLE_GATEWAY ? node_.get_synced_command_index() : CommandIndex(UINT64_MAX);

@@ -127,6 +127,7 @@ void Server::read_history(const store::History& /*history*/, const HistoryReader
 }
 
 void Server::publish_update(Stage stage, const pb::StateUpdate& update) {
+  if (stage == Stage::kChosen && update.has_delta()) published_epoch_file_.record_delta(update.delta());
   roles_.publish_update(stage, update);
   const auto is_token = [](const pb::Write& write) { return write.key().starts_with(kTokenKeyPrefix); };
   if (stage == Stage::kChosen && std::ranges::any_of(update.system_writes(), is_token))
@@ -134,6 +135,7 @@ void Server::publish_update(Stage stage, const pb::StateUpdate& update) {
 }
 
 void Server::publish_snapshot(Stage stage) {
+  if (stage == Stage::kChosen) published_epoch_file_.record_snapshot();
   roles_.publish_snapshot(stage);
   revocations_.require_installed_index();
 }
@@ -149,7 +151,7 @@ void Server::flush_node() {
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);
   node_.flush_effects();
-  published_epoch_file_.record_epoch();
+  published_epoch_file_.drop_synced_deltas();
   revocations_.record_if_required();
   revocation_gate_.send_due_messages();
   if (checked_access_version_ != node_.get_access_version()) close_revoked_connections();

@@ -1,4 +1,6 @@
 // The commit in one round trip: its network crossings, its fallbacks, and a power loss at each of its steps.
+#include <gtest/gtest-spi.h>
+
 #include "scenario.h"
 
 namespace clustermap::simulation {
@@ -68,6 +70,22 @@ TEST_P(Commit, ADiskThatIsKnownToBeSlowCostsNoCrossing) {
   EXPECT_LE(count_crossings().second, 3);
   scheduler.run_for(3s);
   EXPECT_EQ(count_crossings(), std::pair(2L, 2L));
+}
+
+TEST_P(Commit, ADiskThatTurnsSlowCostsNoCrossing) {
+  followers[0]->set_sync_latency(200ms);
+  EXPECT_EQ(count_crossings(), std::pair(2L, 2L));
+}
+
+// Expected failure: until a sync is overdue, this run equals that of APowerLossKeepsTheEpochOfEachMembersRelays.
+TEST_P(Commit, ADiskThatTurnsSlowDelaysNoEpoch) {
+  const replica::Node& node = *followers[0]->get_node();
+  const EpochNumber previous_epoch = node.get_published_state().epoch;
+  followers[0]->set_sync_latency(200ms);
+  client.submit_command(*leader, make_map_command("t/0"));
+  ASSERT_TRUE(scheduler.run_until([&] { return node.get_store().get_state().epoch() > previous_epoch; }, 1s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(node.get_published_state(replica::Stage::kChosen).epoch, previous_epoch),
+                          "previous_epoch");
 }
 
 TEST_P(Commit, OneStoppedFollowerCostsNoCrossing) {

@@ -97,5 +97,49 @@ TEST_P(RemovalDuringCatchUp, CountsAStoppedVoterAsIncompleteAndReportsAForcedLos
   EXPECT_FALSE(has_warning(lagging));
 }
 
+class RemovalDuringDownload : public RemovalDuringCatchUp {
+ protected:
+  // Leaves one of five voters stopped, and another one in the download of a snapshot.
+  void SetUp() override {
+    RemovalDuringCatchUp::SetUp();
+    leader = cluster.find_leader();
+    followers = cluster.get_machines();
+    std::erase(followers, leader);
+    followers[1]->crash_process(/*closes_connections=*/true);
+    for (const Machine* peer : cluster.get_machines())
+      cluster.get_network().set_pair_state(followers[0]->get_id(), peer->get_id(), Network::LinkState::kDropping);
+    for (int count = 0; count < 200; ++count) ASSERT_TRUE(apply_command(*leader, make_map_command("t/0")));
+    for (Machine* member : cluster.get_machines()) member->set_history_read_latency(8s);
+    cluster.get_network().open_all_links();
+    scheduler.run_for(3s);
+    ASSERT_TRUE(followers[0]->get_node()->get_snapshot_exchange().is_receiving());
+  }
+
+  bool remove_current_voter() {
+    pb::Command removal = make_member_command(pb::Command::REMOVE_MEMBER, followers[2]->get_id());
+    removal.set_is_forced(GetParam() % 2 == 0);
+    return apply_command(*leader, removal);
+  }
+
+  Machine* leader = nullptr;
+  std::vector<Machine*> followers;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RemovalDuringDownload, testing::Values(0, 1));
+
+TEST_P(RemovalDuringDownload, CountsTheDownloadingVoter) {
+  ASSERT_TRUE(remove_current_voter());
+  EXPECT_TRUE(followers[0]->get_node()->get_snapshot_exchange().is_receiving());
+  for (Machine* member : cluster.get_machines()) member->set_history_read_latency(0s);
+  EXPECT_TRUE(client.wait_for_write({leader}, 30s));
+  EXPECT_EQ(leader->get_node()->get_core().get_configuration().members_size(), 4);
+}
+
+TEST_P(RemovalDuringDownload, DoesNotCountADownloadingVoterWhoseDiskStalls) {
+  followers[0]->set_sync_latency(60s);
+  scheduler.run_for(2500ms);
+  EXPECT_FALSE(remove_current_voter());
+  EXPECT_TRUE(client.wait_for_write({leader}, 1s));
+}
+
 }  // namespace
 }  // namespace clustermap::simulation

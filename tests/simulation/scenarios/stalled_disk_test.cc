@@ -76,6 +76,39 @@ TEST_P(StalledDisk, RemovalWaitsForASlowProbe) {
   }
 }
 
+// Each vote takes two fsyncs.
+TEST_P(StalledDisk, SteadilySlowDisksKeepTheQuorumUnderConcurrentWrites) {
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(2100ms);
+  for (int step = 0; step < 200; ++step) {
+    client.submit_command(*leader, make_map_command("t/0"));
+    scheduler.run_for(100ms);
+    ASSERT_TRUE(step < 100 || leader->get_node()->has_quorum()) << step;
+  }
+}
+
+TEST_P(StalledDisk, SteadilySlowDisksDoNotCountAsStalled) {
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(3500ms);
+  for (const Duration delay : {15'000ms, 2050ms}) {
+    client.submit_command(*leader, make_map_command("t/0"));
+    scheduler.run_for(delay);
+  }
+  const auto& request = client.submit_command(*leader, make_map_command("t/1"));
+  ASSERT_TRUE(scheduler.run_until([&] { return request.is_finished(); }, 10s));
+  EXPECT_TRUE(request.result);
+}
+
+TEST_P(StalledDisk, RemovalNeedsOneProbe) {
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(1s);
+  scheduler.run_for(10s);
+  const paxos::LogIndex last_index = get_core(leader).get_last_index();
+  const auto& request =
+      client.submit_command(*leader, make_member_command(pb::Command::REMOVE_MEMBER, followers[2]->get_id()));
+  scheduler.run_for(900ms);
+  EXPECT_EQ(get_core(leader).get_last_index(), last_index + 1);
+  ASSERT_TRUE(scheduler.run_until([&] { return request.is_finished(); }, 5s));
+  EXPECT_TRUE(request.result);
+}
+
 TEST_P(StalledDisk, HealthNamesTheDisksWhileAMajorityStalls) {
   set_sync_latency(3, 20s);
   client.submit_command(*leader, make_map_command("t/0"));

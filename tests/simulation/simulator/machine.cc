@@ -139,6 +139,15 @@ void Machine::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
   });
 }
 
+void Machine::read_history(const store::History& history, const replica::HistoryReader& reader,
+                           const std::function<void()>& on_done) {
+  reader(history);
+  if (history_read_latency_ == Duration()) return on_done();
+  scheduler_.schedule_event(history_read_latency_, [this, crash_count = crash_count_, on_done] {
+    if (crash_count == crash_count_) post_input([on_done](replica::Node&) { on_done(); });
+  });
+}
+
 void Machine::publish_update(replica::Stage stage, const pb::StateUpdate& update) {
   const EpochNumber previous_epoch = published_epochs_[stage];
   check_invariant(!update.has_delta() || update.delta().epoch() == previous_epoch + 1,

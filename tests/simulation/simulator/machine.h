@@ -36,6 +36,8 @@ class Machine final : private replica::Host {
   // The disk takes no more writes until the next start.
   void fail_storage();
   void set_sync_latency(Duration sync_latency) { sync_latency_ = sync_latency; }
+  // Applies to the reads that a real member runs on other threads.
+  void set_history_read_latency(Duration latency) { history_read_latency_ = latency; }
   void corrupt_worker() { worker_.corrupt_memory(); }
   void kill_worker();
   void stall_worker(Duration duration);
@@ -46,6 +48,8 @@ class Machine final : private replica::Host {
  private:
   int64_t get_unix_time_ms() override;
   void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override;
+  void read_history(const store::History& history, const replica::HistoryReader& reader,
+                    const std::function<void()>& on_done) override;
   void invoke(pb::Invocation invocation) override { worker_.invoke(std::move(invocation)); }
   void refresh_records(CommandIndex index) override {
     worker_.refresh_records(index, node_->get_store().get_installed_records());
@@ -72,6 +76,7 @@ class Machine final : private replica::Host {
   Worker worker_;
   std::unique_ptr<replica::Node> node_;
   Duration sync_latency_ = 1ms;
+  Duration history_read_latency_{};
   uint64_t crash_count_ = 0;
   std::map<replica::Stage, EpochNumber> published_epochs_;
   bool has_lost_data_ = false;
