@@ -318,13 +318,26 @@ bool Leader::is_removed() const {
   return !is_voter(context_.get_configuration(), context_.member_id) && !is_change_in_progress();
 }
 
+void Leader::measure_commit_latency() {
+  const LogIndex commit_index = context_.acceptor.get_commit_index();
+  if (timed_proposal_ && commit_index >= timed_proposal_->first) {
+    commit_latency_ = context_.now - timed_proposal_->second;
+    timed_proposal_.reset();
+  }
+  const LogIndex last_index = context_.get_log().get_last_index();
+  if (!timed_proposal_ && commit_index < last_index) timed_proposal_.emplace(last_index, context_.now);
+}
+
 bool Leader::poll_disk_lag() {
+  measure_commit_latency();
   const Acceptor& acceptor = context_.acceptor;
   if (acceptor.get_durable_index() >= sampled_commit_index_) {
     sampled_commit_index_ = acceptor.get_commit_index();
     sample_time_ = context_.now;
   }
-  return context_.now - sample_time_ >= context_.settings.max_disk_lag ||
+  // A disk that is as slow as the majority's lags by up to one sync.
+  const Duration max_lag = context_.settings.max_disk_lag;
+  return context_.now - sample_time_ >= std::clamp(commit_latency_, max_lag, 3 * max_lag) ||
          acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes;
 }
 

@@ -76,6 +76,7 @@ class Leader {
   void send_accepts(MemberId follower_id, Progress& progress);
   // Whether the own disk is too far behind the majority, in time or in bytes.
   bool poll_disk_lag();
+  void measure_commit_latency();
   void advance_transfer();
 
   Context& context_;
@@ -101,6 +102,8 @@ class Leader {
   std::optional<Transfer> transfer_;
   LogIndex sampled_commit_index_ = 0;  // Sampled again once the own disk has reached it.
   Duration sample_time_{};
+  std::optional<std::pair<LogIndex, Duration>> timed_proposal_;  // An unchosen entry, and when it was sampled.
+  Duration commit_latency_{};                                    // Of the last timed proposal.
 };
 
 }  // namespace clustermap::paxos

@@ -43,6 +43,12 @@ class Host {
     on_done();
   }
 
+  // As read_history(), for reads that commands wait for.
+  virtual void read_request_ids(const store::History& history, const HistoryReader& reader,
+                                const std::function<void()>& on_done) {
+    read_history(history, reader, on_done);
+  }
+
   // These have the contracts of the WorkerClient methods of the same names.
   virtual void invoke(pb::Invocation invocation) = 0;
   virtual void refresh_records(CommandIndex command_index) = 0;

@@ -11,14 +11,8 @@
 namespace clustermap::replica {
 namespace {
 
-constexpr size_t kMaxIdentifierBytes = 1024;
 constexpr int kMaxLearnerCount = 64;
 constexpr Duration kBootstrapRetryInterval = std::chrono::seconds(1);
-
-std::string make_request_key(const pb::Command& command) {
-  return command.request_id().empty() ? std::string()
-                                      : store::make_request_key(command.principal(), command.request_id());
-}
 
 // Cluster operations and the controller's commands bypass the queue.
 bool is_exempt_command(const pb::Command& command, bool is_single_epoch) {
@@ -269,7 +263,8 @@ void Leader::bootstrap_cluster(const pb::WriteSet& bootstrap_writes) {
   propose_exempt_command(std::move(command));
 }
 
-std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::ReplicaRequest::Submit& submit) {
+std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::ReplicaRequest::Submit& submit,
+                                                               const RecordedResults& results) {
   // A closed connection is known before the core's election timeout, and a refusal is more useful than `unknown`.
   const size_t reachable_count = std::ranges::count_if(
       context_.core.get_configuration().members(),
@@ -296,8 +291,7 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
   }
   if (submit.commands_size() == 1 && affects_quorum(submit.commands(0))) {
     const std::string request_key = make_request_key(submit.commands(0));
-    if (!open_by_request_key_.contains(request_key) &&
-        !context_.sequencer.get_store().get_history().find_result(request_key)) {
+    if (!open_by_request_key_.contains(request_key) && !results.contains(request_key)) {
       return is_membership_changing() ? check_membership_change(submit.commands(0)) : probe_disks(submit.commands(0));
     }
   }
@@ -312,7 +306,7 @@ std::optional<pb::CommandError> Leader::probe_disks(const pb::Command& command) 
   return make_error(ErrorCode::kUnavailable, "a majority of the remaining voters has not synced a recent entry yet");
 }
 
-void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
+void Leader::handle_forward(MemberId origin_id, pb::Forward forward, const RecordedResults& results) {
   const auto submission = std::make_shared<Submission>();
   submission->origin_id = origin_id;
   submission->start_time = context_.now - std::chrono::milliseconds(forward.waited_ms());
@@ -327,7 +321,7 @@ void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
   ++submission->unanswered_count;  // Keeps a refusal from sending the reply before the last command.
   for (pb::Command& command : *forward.mutable_submit()->mutable_commands()) {
     Waiter waiter{submission, reply.answers_size(), std::nullopt};
-    handle_command(command, std::move(waiter), overload, is_exempt_command(command, is_single_epoch),
+    handle_command(command, std::move(waiter), overload, is_exempt_command(command, is_single_epoch), results,
                    *reply.add_answers());
   }
   proposer_.set_single_epoch(false);
@@ -335,7 +329,7 @@ void Leader::handle_forward(MemberId origin_id, pb::Forward forward) {
 }
 
 void Leader::handle_command(pb::Command& command, Waiter waiter, const std::optional<pb::CommandError>& overload,
-                            bool is_exempt, pb::SubmitAnswer& answer) {
+                            bool is_exempt, const RecordedResults& results, pb::SubmitAnswer& answer) {
   if (std::max(command.principal().size(), command.request_id().size()) > kMaxIdentifierBytes) {
     *answer.mutable_refused() =
         make_error(ErrorCode::kInvalidArgument,
@@ -351,8 +345,8 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
     waiter.body_hash = compute_retry_hash(command);
     if (command.kind() == pb::Command::CANCEL) waiter.cancellation = std::make_unique<pb::Command>(std::move(command));
     add_waiter(*first->second, std::move(waiter));
-  } else if (const auto result = context_.sequencer.get_store().get_history().find_result(request_key)) {
-    set_answer(answer, *result, compute_retry_hash(command));
+  } else if (const auto result = results.find(request_key); result != results.end()) {
+    set_answer(answer, result->second, compute_retry_hash(command));
   } else if (auto error = find_reason_to_refuse(command)) {
     *answer.mutable_refused() = std::move(*error);
   } else if (is_exempt && overload) {

@@ -8,6 +8,7 @@
 #include "replica/order_conditions.h"
 #include "replica/placement_hold.h"
 #include "replica/proposer.h"
+#include "replica/request_lookup.h"
 #include "replica/sync_monitor.h"
 
 namespace clustermap::replica {
@@ -27,8 +28,9 @@ class Leader {
   PublicationLimiter& get_publication_limiter() { return queue_.get_publication_limiter(); }
 
   // Returns the reason if `submit` cannot be handled now but probably can soon.
-  std::optional<pb::CommandError> find_reason_to_decline(const pb::ReplicaRequest::Submit& submit);
-  void handle_forward(MemberId origin_id, pb::Forward forward);
+  std::optional<pb::CommandError> find_reason_to_decline(const pb::ReplicaRequest::Submit& submit,
+                                                         const RecordedResults& results);
+  void handle_forward(MemberId origin_id, pb::Forward forward, const RecordedResults& results);
   // This member's worker has executed the unresolved command `index`.
   void record_execution(CommandIndex index, uint64_t fuel_used);
   void handle_installation(const Installation& installation);
@@ -64,7 +66,7 @@ class Leader {
   std::optional<pb::CommandError> probe_disks(const pb::Command& command);
   // Either sets `answer` or registers `waiter`.
   void handle_command(pb::Command& command, Waiter waiter, const std::optional<pb::CommandError>& overload,
-                      bool is_exempt, pb::SubmitAnswer& answer);
+                      bool is_exempt, const RecordedResults& results, pb::SubmitAnswer& answer);
   std::unique_ptr<OpenCommand> open_command(const pb::Command& command, std::string request_key);
   // For a command that enters the log.
   void track_command(const pb::Command& command, std::unique_ptr<OpenCommand> open);

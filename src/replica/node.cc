@@ -108,7 +108,7 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
     case pb::PeerMessage::kTransferRefusal:
       return snapshots_.handle_refusal(sender_id);
     case pb::PeerMessage::kTransferChunk:
-      if (auto completion = snapshots_.handle_chunk(std::move(*message.mutable_transfer_chunk()))) {
+      if (auto completion = snapshots_.handle_chunk(sender_id, std::move(*message.mutable_transfer_chunk()))) {
         install_snapshot(std::move(*completion));
       }
       return;
@@ -158,7 +158,7 @@ void Node::handle_worker_result(pb::InvocationResult result) {
 
 void Node::handle_storage_failure(std::string reason) {
   storage_failure_ = std::move(reason);
-  leader_.reset();
+  reset_leader();
 }
 
 void Node::handle_forward(MemberId origin_id, pb::Forward forward) {
@@ -170,8 +170,29 @@ void Node::handle_forward(MemberId origin_id, pb::Forward forward) {
   if (forward.attempt() <= last_attempt) return;
   last_attempt = forward.attempt();
 
-  auto reason = leader_ ? leader_->find_reason_to_decline(forward.submit()) : make_no_quorum_error(origin_id);
-  if (!reason) return leader_->handle_forward(origin_id, std::move(forward));
+  if (!leader_) return admit_forward(origin_id, std::move(forward), nullptr);
+  request_lookup_.add_forward(origin_id, std::move(forward));
+}
+
+void Node::check_request_lookups() {
+  const Duration delay = request_lookup_.get_delay();
+  if (delay >= options_.settings.paxos.election_timeout) transfer_to_complete_member();
+  if (delay >= options_.settings.result_timeout) request_lookup_.cancel_lookups();
+}
+
+void Node::admit_forward(MemberId origin_id, pb::Forward forward, const RecordedResults* results) {
+  if (results != nullptr) update_leader();
+  std::optional<pb::CommandError> reason;
+  if (!leader_) {
+    reason = make_no_quorum_error(origin_id);
+  } else if (results == nullptr) {
+    reason = make_error(
+        ErrorCode::kUnavailable,
+        fmt::format("the disk of member {} has not answered the lookup of a request id", options_.member_id));
+  } else {
+    reason = leader_->find_reason_to_decline(forward.submit(), *results);
+    if (!reason) return leader_->handle_forward(origin_id, std::move(forward), *results);
+  }
   pb::ForwardReply reply;
   reply.set_session(forward.session());
   reply.set_attempt(forward.attempt());
@@ -190,7 +211,7 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
   handle_core_effects();
   if (completion.checkpoint.position().index() <= store_.get_state().applied_index()) return;
   if (!core_->install_snapshot(completion.checkpoint)) return;
-  leader_.reset();
+  reset_leader();
   store_.install_snapshot(std::move(completion.snapshot));
   is_state_changed_ = true;
   ++access_version_;
@@ -208,6 +229,7 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
 
 void Node::flush_effects() {
   update_leader();
+  check_request_lookups();
   if (get_leader_id() != 0) last_leader_time_ = context_.now;
   forwarder_.send_submissions(get_leader_id(), last_leader_time_);
   // Applying entries can produce results and proposals, so this repeats until the core has nothing new.
@@ -263,6 +285,11 @@ void Node::publish_states() {
   }
 }
 
+void Node::reset_leader() {
+  leader_.reset();
+  request_lookup_.cancel_lookups();
+}
+
 // Ends what belongs to an earlier ballot.
 void Node::update_leader() {
   const bool is_new_ballot = std::exchange(ballot_, core_->get_ballot()) != core_->get_ballot();
@@ -272,10 +299,10 @@ void Node::update_leader() {
   } else if (is_new_ballot) {
     ++counters_.ballot_renewals;
   }
-  if (core_->get_leader_id() != options_.member_id) return leader_.reset();
+  if (core_->get_leader_id() != options_.member_id) return reset_leader();
   last_led_ballot_ = ballot_;
   if (std::exchange(first_led_ballot_, elected_ballot_) != elected_ballot_) {
-    leader_.reset();
+    reset_leader();
     last_attempts_.clear();
   }
 }
@@ -358,6 +385,7 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
   CHECK_INVARIANT(entry.index() == store_.get_state().applied_index() + 1);
   is_state_changed_ = true;
   const Installation* installation = sequencer_.apply_chosen_entry(entry, [&](const Installation& results) {
+    request_lookup_.handle_installation(results);
     if (leader_) leader_->handle_installation(results);
     send_messages(messages);
   });

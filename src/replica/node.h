@@ -95,10 +95,14 @@ class Node {
  private:
   std::unique_ptr<paxos::Core> start_core();
   void handle_forward(MemberId origin_id, pb::Forward forward);
+  // As RequestLookup::Handler.
+  void admit_forward(MemberId origin_id, pb::Forward forward, const RecordedResults* results);
+  void check_request_lookups();
   void send_forward_reply(MemberId origin_id, pb::ForwardReply reply);
   void install_snapshot(store::TransferReceiver::Completion completion);
 
   void update_leader();
+  void reset_leader();
   bool lacks_request_ids() const { return store_.get_history().lacks_request_ids(); }
   void transfer_to_complete_member();
   bool is_publication_backlogged() const;
@@ -145,6 +149,7 @@ class Node {
   SealAnnouncer synced_seal_announcer_{context_, Stage::kSynced};
   SnapshotExchange snapshots_;
   std::optional<Leader> leader_;
+  RequestLookup request_lookup_{context_, std::bind_front(&Node::admit_forward, this)};
 
   struct UnsyncedWrite {
     uint64_t batch_sequence;

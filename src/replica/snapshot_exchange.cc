@@ -132,7 +132,8 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
   download_->activity_time = context_.now;
 }
 
-std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(pb::TransferChunk chunk) {
+std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(MemberId sender_id,
+                                                                                  pb::TransferChunk chunk) {
   if (!download_) is_state_changed_ |= backfill_.handle_chunk(chunk);
   if (!download_ || !download_->receiver.is_expected(chunk)) return std::nullopt;
   const bool is_complete = download_->assembler.assemble_chunk(chunk);
@@ -140,7 +141,9 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
   download_->activity_time = context_.now;
   if (!is_complete) return std::nullopt;
   // Without a state, the request has no chain hash by which the sender could detect another history.
-  if (!has_state() && chunk.has_restored_pool_id() && !store_.try_record_import_origin(chunk.restored_pool_id())) {
+  // A sender of release 0.4 does not identify its history, so only that sender may continue.
+  const uint64_t origin_id = chunk.has_restored_pool_id() ? chunk.restored_pool_id() : uint64_t{sender_id} << 32;
+  if (!has_state() && !store_.try_record_import_origin(origin_id)) {
     superseding_ballot_ = get_last_ballot(download_->sender_id);
     download_.reset();
     return std::nullopt;

@@ -88,6 +88,12 @@ class CorruptionError : public StoreError {
   using StoreError::StoreError;
 };
 
+enum class ReadMode : uint8_t {
+  kBlocking,
+  kCacheOnly,  // Throws CacheMiss instead of reading the disk.
+};
+struct CacheMiss : std::exception {};
+
 enum class Direction : uint8_t { kAscending, kDescending };
 // Returns false to end the scan.
 using RowVisitor = std::function<bool(std::string_view key, std::string_view value)>;
@@ -97,6 +103,10 @@ class Database {
  public:
   virtual ~Database() = default;
   virtual std::optional<std::string> find_row(Table table, std::string_view key) const = 0;
+  // As find_row(), in ReadMode::kCacheOnly.
+  virtual std::optional<std::string> find_cached_row(Table table, std::string_view key) const {
+    return find_row(table, key);
+  }
   // Starts at `first_key` or, if it is absent, at the next key in `direction`.
   virtual void scan_rows(Table table, std::string_view first_key, Direction direction,
                          const RowVisitor& visitor) const = 0;

@@ -40,8 +40,10 @@ class DiskDatabase final : public Database {
   Statistics get_statistics() const;
 
   std::optional<std::string> find_row(Table table, std::string_view key) const override {
-    if (table == Table::kRequests && !request_filter_.may_contain_key(key)) return std::nullopt;
-    return tables_->find_row(table, key);
+    return find_filtered_row(table, key, ReadMode::kBlocking);
+  }
+  std::optional<std::string> find_cached_row(Table table, std::string_view key) const override {
+    return find_filtered_row(table, key, ReadMode::kCacheOnly);
   }
   void scan_rows(Table table, std::string_view first_key, Direction direction,
                  const RowVisitor& visitor) const override {
@@ -67,6 +69,10 @@ class DiskDatabase final : public Database {
   void run_until_failure(const std::function<void()>& work);
   void report_failure(const std::exception_ptr& failure);
   void track_progress(const WriteBatch& batch, UnsyncedWork& unsynced);
+  std::optional<std::string> find_filtered_row(Table table, std::string_view key, ReadMode mode) const {
+    if (table == Table::kRequests && !request_filter_.may_contain_key(key)) return std::nullopt;
+    return tables_->find_row(table, key, mode);
+  }
   void run_writer();
   // Waits for a batch or for `deadline`. Returns nullopt when this object is being destroyed.
   std::optional<Batches> take_batches(std::optional<Clock::time_point> deadline);

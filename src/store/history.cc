@@ -76,12 +76,12 @@ const std::string& get_audit_body(const pb::Command& command) {
 }
 
 template <typename Message>
-Message History::read_message(Series series, uint64_t row_number) const {
-  return parse_row<Message>(std::string_view(read_row(series, row_number)).substr(kNumberBytes));
+Message History::read_message(Series series, uint64_t row_number, ReadMode mode) const {
+  return parse_row<Message>(std::string_view(read_row(series, row_number, mode)).substr(kNumberBytes));
 }
 
-std::string History::read_row(Series series, uint64_t row_number) const {
-  auto row = buffer_.find_row(get_table(series), encode_number(row_number));
+std::string History::read_row(Series series, uint64_t row_number, ReadMode mode) const {
+  auto row = buffer_.find_row(get_table(series), encode_number(row_number), mode);
   if (!row || row->size() < kNumberBytes) {
     throw CorruptionError(fmt::format("row {} of history series {} is missing", row_number, static_cast<int>(series)));
   }
@@ -322,10 +322,10 @@ pb::PaxosEntry History::read_commands(uint64_t row_number) const {
   return read_message<pb::PaxosEntry>(Series::kCommands, row_number);
 }
 
-std::optional<pb::CommandResult> History::find_result(std::string_view request_key) const {
-  auto result = find_retained_result(request_key);
+std::optional<pb::CommandResult> History::find_result(std::string_view request_key, ReadMode mode) const {
+  auto result = find_retained_result(request_key, mode);
   if (result || request_key.empty() || count_archived_blocks() == 0) return result;
-  result = archive_.find_result(request_key);
+  result = archive_.find_result(request_key, mode);
   if (result) {
     const size_t principal_size = static_cast<uint8_t>(request_key[0]) * 256U + static_cast<uint8_t>(request_key[1]);
     result->mutable_principal()->assign(request_key.substr(2, principal_size));
@@ -334,13 +334,13 @@ std::optional<pb::CommandResult> History::find_result(std::string_view request_k
   return result;
 }
 
-std::optional<pb::CommandResult> History::find_retained_result(std::string_view request_key) const {
-  const auto row = buffer_.find_row(Table::kRequests, request_key);
+std::optional<pb::CommandResult> History::find_retained_result(std::string_view request_key, ReadMode mode) const {
+  const auto row = buffer_.find_row(Table::kRequests, request_key, mode);
   if (!row) return std::nullopt;
   const uint64_t block_number = decode_number(*row);
   const pb::SeriesRange& range = get_range(Series::kResults);
   if (block_number < range.first() || block_number >= range.end()) return std::nullopt;
-  auto block = read_message<pb::ResultBlock>(Series::kResults, block_number);
+  auto block = read_message<pb::ResultBlock>(Series::kResults, block_number, mode);
   for (pb::CommandResult& result : *block.mutable_results()) {
     if (make_request_key(result.principal(), result.request_id()) == request_key) return std::move(result);
   }

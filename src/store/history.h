@@ -87,7 +87,7 @@ class History {
 
   pb::PaxosEntry read_commands(uint64_t row_number) const;
   // The result has no body and no reproducer. A trimmed one is abridged, as ResultArchive describes.
-  std::optional<pb::CommandResult> find_result(std::string_view request_key) const;
+  std::optional<pb::CommandResult> find_result(std::string_view request_key, ReadMode mode = ReadMode::kBlocking) const;
   // A result whose command is trimmed has no body.
   pb::ReplicaEvent::Results list_results(const pb::ReplicaRequest::ListResults& request) const;
   pb::EncodedEpochsEvent::Epochs read_epochs(EpochNumber first_epoch, uint64_t limit, SectionMask sections) const;
@@ -102,7 +102,7 @@ class History {
 
   const pb::SeriesRange& get_range(Series series) const { return state_.series(static_cast<int>(series)); }
   // The stored form of a retained row: the total weight of all earlier rows, then the message.
-  std::string read_row(Series series, uint64_t row_number) const;
+  std::string read_row(Series series, uint64_t row_number, ReadMode mode = ReadMode::kBlocking) const;
   // Stores and indexes another replica's row. It stays invisible until the range includes it.
   void import_row(Series series, uint64_t row_number, std::string row);
 
@@ -132,13 +132,13 @@ class History {
 
  private:
   pb::SeriesRange& get_mutable_range(Series series) { return *state_.mutable_series(static_cast<int>(series)); }
-  std::optional<pb::CommandResult> find_retained_result(std::string_view request_key) const;
+  std::optional<pb::CommandResult> find_retained_result(std::string_view request_key, ReadMode mode) const;
   // An id that release 0.4 trimmed may have been used again, in a block that is already indexed.
   bool has_later_result(std::string_view request_key, uint64_t block_number) const;
   uint64_t append_row(Series series, const google::protobuf::MessageLite& message, std::optional<uint64_t> weight);
   void index_results(uint64_t block_number, const pb::ResultBlock& block);
   template <typename Message>
-  Message read_message(Series series, uint64_t row_number) const;
+  Message read_message(Series series, uint64_t row_number, ReadMode mode = ReadMode::kBlocking) const;
   // Returns the last retained block that starts at or before `command_index`, or the first block if there is none.
   uint64_t find_block(CommandIndex command_index) const;
   uint64_t find_first_retained_row(Series series, uint64_t retained_weight) const;

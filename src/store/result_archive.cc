@@ -47,8 +47,8 @@ void ResultArchive::add_result(std::string_view request_key, const pb::CommandRe
                   encode_day(compute_day(result.timestamp_ms())) + abridged.SerializeAsString());
 }
 
-std::optional<pb::CommandResult> ResultArchive::find_result(std::string_view request_key) const {
-  auto row = buffer_.find_row(Table::kState, compute_row_key(request_key));
+std::optional<pb::CommandResult> ResultArchive::find_result(std::string_view request_key, ReadMode mode) const {
+  auto row = buffer_.find_row(Table::kState, compute_row_key(request_key), mode);
   if (!row) return std::nullopt;
   auto result = parse_row<pb::CommandResult>(row->erase(0, kArchiveDayBytes));
   if (result.has_error()) {

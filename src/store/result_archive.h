@@ -13,7 +13,7 @@ class ResultArchive {
 
   void add_result(std::string_view request_key, const pb::CommandResult& result);
   // The result has no principal, request id or time, a generic error message, and only a prefix of `body_sha256`.
-  std::optional<pb::CommandResult> find_result(std::string_view request_key) const;
+  std::optional<pb::CommandResult> find_result(std::string_view request_key, ReadMode mode = ReadMode::kBlocking) const;
   // Lets the database delete the results that are over `day_count` days older than `time_ms`.
   void expire_results(int64_t time_ms, uint64_t day_count);
 

@@ -229,9 +229,13 @@ bool RocksTables::lacks_tables(const std::filesystem::path& directory) {
   return rocksdb::DB::ListColumnFamilies({}, directory, &names).ok() && names.size() < kTableCount;
 }
 
-std::optional<std::string> RocksTables::find_row(Table table, std::string_view key) const {
+std::optional<std::string> RocksTables::find_row(Table table, std::string_view key, ReadMode mode) const {
+  rocksdb::ReadOptions options;
+  if (mode == ReadMode::kCacheOnly) options.read_tier = rocksdb::kBlockCacheTier;
   std::string value;
-  const rocksdb::Status status = state_->database->Get({}, state_->get_handle(table), key, &value);
+  const rocksdb::Status status = state_->database->Get(options, state_->get_handle(table), key, &value);
+  // If a table file is not open, RocksDB returns an empty value instead of Incomplete.
+  if (mode == ReadMode::kCacheOnly && (status.IsIncomplete() || (status.ok() && value.empty()))) throw CacheMiss();
   if (status.IsNotFound()) return std::nullopt;
   check_status(status);
   return value;

@@ -24,7 +24,7 @@ class RocksTables {
   // Whether the database in `directory` has a readable MANIFEST that names only some of the tables.
   static bool lacks_tables(const std::filesystem::path& directory);
 
-  std::optional<std::string> find_row(Table table, std::string_view key) const;
+  std::optional<std::string> find_row(Table table, std::string_view key, ReadMode mode = ReadMode::kBlocking) const;
   void scan_rows(Table table, std::string_view first_key, Direction direction, const RowVisitor& visitor) const;
   // Writes all batches atomically, without fsync. Skips Mutation::Kind::kDiscardRange.
   void write_batches(std::span<const std::shared_ptr<const WriteBatch>> batches);

@@ -136,9 +136,9 @@ void StateStore::write_state() {
 
 StateSnapshot StateStore::take_snapshot() const { return {state_, sealed_, parse_row<pb::WriteSet>(unsealed_writes_)}; }
 
-bool StateStore::try_record_import_origin(uint32_t restored_pool_id) {
+bool StateStore::try_record_import_origin(uint64_t origin_id) {
   constexpr const char* kImportOriginKey = "import_origin";
-  const std::string origin = encode_number(restored_pool_id);
+  const std::string origin = encode_number(origin_id);
   if (!import_origin_) import_origin_ = buffer_.find_row(Table::kState, kImportOriginKey);
   if (!import_origin_) buffer_.put_row(Table::kState, kImportOriginKey, import_origin_.emplace(origin));
   return import_origin_ == origin;

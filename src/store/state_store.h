@@ -22,8 +22,8 @@ class StateStore {
   StateStore(const StateStore&) = delete;
 
   // Call before importing rows into a store without a state. Returns false if it already has rows from a sender with
-  // another `restored_pool_id`, which is of another history.
-  bool try_record_import_origin(uint32_t restored_pool_id);
+  // another `origin_id`, which may be of another history.
+  bool try_record_import_origin(uint64_t origin_id);
 
   const pb::ReplicatedState& get_state() const { return state_; }
   pb::ReplicatedState& get_mutable_state() { return state_; }

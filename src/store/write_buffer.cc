@@ -70,9 +70,10 @@ void WriteBuffer::release_batches(uint64_t written_sequence) {
   }
 }
 
-std::optional<std::string> WriteBuffer::find_row(Table table, std::string_view key) const {
+std::optional<std::string> WriteBuffer::find_row(Table table, std::string_view key, ReadMode mode) const {
   const auto row = unwritten_rows_.find(RowName(table, key));
-  return row == unwritten_rows_.end() ? database_.find_row(table, key) : row->second->value;
+  if (row != unwritten_rows_.end()) return row->second->value;
+  return mode == ReadMode::kCacheOnly ? database_.find_cached_row(table, key) : database_.find_row(table, key);
 }
 
 std::optional<std::string> WriteBuffer::seek_audit_key(std::string_view key, Direction direction) const {

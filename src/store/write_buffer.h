@@ -40,7 +40,7 @@ class WriteBuffer {
   void release_batches(uint64_t written_sequence);
   size_t get_unwritten_bytes() const { return unwritten_bytes_; }
 
-  std::optional<std::string> find_row(Table table, std::string_view key) const;
+  std::optional<std::string> find_row(Table table, std::string_view key, ReadMode mode = ReadMode::kBlocking) const;
   // Returns the first key of kAuditIndex at or after `key` in `direction`.
   std::optional<std::string> seek_audit_key(std::string_view key, Direction direction) const;
   void scan_archive_rows(std::string_view first_key, const RowVisitor& visitor) const;

@@ -12,9 +12,9 @@ from harness.replica_connection import create_daemons, list_daemon_ids, wait_for
 from harness.slow_link import SlowLink
 
 
-def restore_without_last_member(create_cluster, retained_log_bytes):
-    """Returns a cluster of which member 1 is empty, member 2 is restored, and only member 3 runs."""
-    cluster = create_cluster(member_count=3, settings={"replica": {"retained_log_bytes": retained_log_bytes}})
+def restore_without_last_member(create_cluster, retained_log_bytes, program="clustermapd"):
+    """Returns a cluster of which member 1 is empty, member 2 is restored, and only member 3 runs `program`."""
+    cluster = create_cluster(program, member_count=3, settings={"replica": {"retained_log_bytes": retained_log_bytes}})
     empty, restored, old = cluster.members
     backup_file = cluster.directory / "backup"
     create_daemons(cluster, [0])
@@ -28,6 +28,7 @@ def restore_without_last_member(create_cluster, retained_log_bytes):
     cluster.kill_nodes()
     for member in (empty, restored):
         shutil.rmtree(member.data_directory)
+    cluster.program = empty.program = restored.program = "clustermapd"
     cluster.run_program("backup", "restore", "--config", restored.config_file, "--file", backup_file)
     old.start()
     wait_until(lambda: socket.create_connection(("127.0.0.1", old.port)), "the peer port of member 3").close()
@@ -66,11 +67,9 @@ def test_empty_member_discards_the_log_of_the_old_history(create_cluster, restar
     assert not list(old.data_directory.glob("before-restore-*"))
 
 
-@pytest.mark.parametrize("stops_sender", [False, True])
-def test_empty_member_discards_a_partial_snapshot_of_the_old_history(create_cluster, stops_sender):
-    cluster = restore_without_last_member(create_cluster, retained_log_bytes=2000)
+def check_partial_snapshot_is_discarded(cluster, stops_sender, bytes_per_second=60_000):
     empty, restored, old = cluster.members
-    with contextlib.closing(SlowLink(cluster.ports.allocate_ports(), old.port, 60_000)) as link:
+    with contextlib.closing(SlowLink(cluster.ports.allocate_ports(), old.port, bytes_per_second)) as link:
         empty.config_file.write_text(empty.config_file.read_text().replace(old.address, f"127.0.0.1:{link.port}"))
         empty.start()
         wait_for_abandoned_command(empty)
@@ -78,3 +77,9 @@ def test_empty_member_discards_a_partial_snapshot_of_the_old_history(create_clus
             old.kill()
         restored.start()
         check_restored_history(cluster)
+
+
+@pytest.mark.parametrize("stops_sender", [False, True])
+def test_empty_member_discards_a_partial_snapshot_of_the_old_history(create_cluster, stops_sender):
+    cluster = restore_without_last_member(create_cluster, retained_log_bytes=2000)
+    check_partial_snapshot_is_discarded(cluster, stops_sender)

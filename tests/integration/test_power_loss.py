@@ -228,3 +228,20 @@ def test_member_that_lost_a_published_epoch_serves_it_without_quorum(create_clus
             assert subscriber.state.epoch == 0
         wait_until(lambda: subscriber.receive_update(0.1), "a stale map", timeout_s=30)
         assert subscriber.state.epoch == (epoch - 1 if damage == "wrong_hash" else epoch)
+
+
+@mark_known_issue("a member without quorum cannot know that a later epoch exists")
+def test_subscriber_without_a_cache_gets_no_older_epoch_from_a_lagging_member(create_cluster):
+    cluster = create_cluster(member_count=3)
+    lagging = cluster.members[2]
+    credentials = grant_client(cluster, "vm")
+    cluster.wait_for_convergence()
+    lagging.kill()
+    epoch = create_daemons(cluster, [0])["epoch"]
+    with Subscriber(cluster.client_config_file, credentials) as subscriber:
+        subscriber.wait_for_epoch(epoch)
+    cluster.kill_nodes()
+    lagging.start()
+    with Subscriber(cluster.client_config_file, credentials) as subscriber:
+        subscriber.wait_for_epoch(1)
+        check_promise(subscriber.state.epoch >= epoch, f"epoch {subscriber.state.epoch} follows epoch {epoch}")

@@ -19,6 +19,7 @@ from harness.upgrades import replace_program, switch_module, transfer_leadership
 from test_delayed_notices import count_clean_pgs, delay_notices, make_report_sender
 from test_guard_upgrade import OLD_PROGRAM
 from test_import_resumption import UNSAFE_COMMAND, list_values, make_attributes, overwrite_attributes, write_commands
+from test_missed_restore import check_partial_snapshot_is_discarded, restore_without_last_member
 from test_restricted_authority import AGENT_PUBLIC_KEY, connect_as_agent, enroll_agent, is_daemon_up, make_session
 from test_undo_exactness import apply_alone
 
@@ -162,15 +163,33 @@ def test_unrelated_import_does_not_turn_a_new_import_into_a_resumed_one(cluster,
     assert (result["resumed_count"], other_paths) == (0, [])
 
 
+def send_finalization(member, request_id="finalize", **fields):
+    def get_final_responses():
+        response = member.send_request("POST", "/v1/upgrade/finalize", fields, request_id=request_id)
+        return [response] if response.status < 500 else []
+
+    return wait_until(get_final_responses, "a final response")[0]
+
+
+@mark_known_issue("release 0.4 compares the modules that two finalizations name")
+def test_retry_of_a_later_finalization_gets_its_result_from_members_of_release_0_4(cluster):
+    (member,) = cluster.members
+    wait_until(lambda: send_finalization(member).status == 200, "the finalization")
+    switch_module(member, rollback=True)
+    replace_program(member, OLD_PROGRAM)
+    assert member.get("/v1/commands/finalize").status == 200
+    response = send_finalization(member)
+    check_promise(response.status != 422, str(response.json))
+    assert response.status == 200
+
+
+def test_empty_member_discards_a_partial_snapshot_from_a_member_of_release_0_4(create_cluster):
+    cluster = restore_without_last_member(create_cluster, retained_log_bytes=2000, program=OLD_PROGRAM)
+    check_partial_snapshot_is_discarded(cluster, stops_sender=True, bytes_per_second=500_000)
+
+
 def test_retry_of_a_finalization_gets_its_result_under_a_leader_of_either_release(create_cluster):
     new_member, old_member, _ = create_cluster(OLD_PROGRAM, member_count=3).members
-
-    def send_finalization(member, request_id="finalize", **fields):
-        def get_final_responses():
-            response = member.send_request("POST", "/v1/upgrade/finalize", fields, request_id=request_id)
-            return [response] if response.status < 500 else []
-
-        return wait_until(get_final_responses, "a final response")[0]
 
     wait_until(lambda: send_finalization(old_member).status == 200, "the finalization")
     result = send_finalization(old_member).json

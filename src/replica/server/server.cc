@@ -118,9 +118,8 @@ void Server::handle_storage_failure(const std::exception_ptr& failure) {
   }
 }
 
-void Server::read_history(const store::History& /*history*/, const HistoryReader& reader,
-                          const net::Callback& on_done) {
-  history_thread_.add_task(reader, [this, on_done] {
+void Server::add_read(HistoryThread& thread, const HistoryReader& reader, const net::Callback& on_done) {
+  thread.add_task(reader, [this, on_done] {
     on_done();
     schedule_flush();
   });

@@ -38,7 +38,14 @@ class Server final : private Host {
     peers_.send_message(peer_id, message);
   }
   void flush_output() override { loop_.flush_connections(); }
-  void read_history(const store::History& history, const HistoryReader& reader, const net::Callback& on_done) override;
+  void read_history(const store::History& /*history*/, const HistoryReader& reader,
+                    const net::Callback& on_done) override {
+    add_read(history_thread_, reader, on_done);
+  }
+  void read_request_ids(const store::History& /*history*/, const HistoryReader& reader,
+                        const net::Callback& on_done) override {
+    add_read(request_id_thread_, reader, on_done);
+  }
   void invoke(pb::Invocation invocation) override { worker_.invoke(std::move(invocation)); }
   void refresh_records(CommandIndex command_index) override { worker_.refresh_records(command_index); }
   void discard_speculative_writes() override { worker_.discard_speculative_writes(); }
@@ -50,6 +57,7 @@ class Server final : private Host {
   store::DiskDatabase::Handlers make_database_handlers();
   WorkerClient::Handlers make_worker_handlers();
   PeerNetwork::Handlers make_peer_handlers();
+  void add_read(HistoryThread& thread, const HistoryReader& reader, const net::Callback& on_done);
   void adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel);
   void handle_storage_failure(const std::exception_ptr& failure);
 
@@ -74,6 +82,7 @@ class Server final : private Host {
   store::DiskDatabase database_;
   Node node_;
   HistoryThread history_thread_{loop_, node_.get_store().get_history()};
+  HistoryThread request_id_thread_{loop_, node_.get_store().get_history()};
   PublishedEpochFile published_epoch_file_{loop_, config_, node_};
   Revocations revocations_{loop_, config_, tls_context_, node_};
   const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);

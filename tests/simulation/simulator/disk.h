@@ -23,10 +23,15 @@ class Disk final : public store::Database {
   explicit Disk(Image image = {}) : written_tables_(image.tables), synced_image_(std::move(image)) {}
 
   std::optional<std::string> find_row(store::Table table, std::string_view key) const override;
+  std::optional<std::string> find_cached_row(store::Table table, std::string_view key) const override {
+    if (uncached_table_ == table) throw store::CacheMiss();
+    return find_row(table, key);
+  }
   void scan_rows(store::Table table, std::string_view first_key, store::Direction direction,
                  const store::RowVisitor& visitor) const override;
   void start_write(std::shared_ptr<const store::WriteBatch> batch) override;
 
+  void set_uncached_table(std::optional<store::Table> table) { uncached_table_ = table; }
   // Makes the batches up to `sequence` visible to reads.
   void write_batches(uint64_t sequence);
   void sync_batches(uint64_t sequence);
@@ -41,6 +46,7 @@ class Disk final : public store::Database {
  private:
   Tables written_tables_;
   Image synced_image_;
+  std::optional<store::Table> uncached_table_;
   std::deque<std::shared_ptr<const store::WriteBatch>> unsynced_batches_;
   store::WriteProgress progress_;
   uint64_t sync_request_sequence_ = 0;

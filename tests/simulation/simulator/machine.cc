@@ -128,7 +128,12 @@ int64_t Machine::get_unix_time_ms() {
 }
 
 void Machine::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
-  pb::PeerMessage packet = message;
+  if (!message.has_transfer_chunk() || chunk_byte_delay_ == Duration()) return send_packet(peer_id, message);
+  scheduler_.schedule_event(chunk_byte_delay_ * message.ByteSizeLong(),
+                            [this, peer_id, message] { send_packet(peer_id, message); });
+}
+
+void Machine::send_packet(MemberId peer_id, pb::PeerMessage packet) {
   if (process_.is_previous_release) clear_new_fields(packet);
   Machine& peer = cluster_.get_machine(peer_id);
   cluster_.get_network().send_packet(member_id_, peer_id, [this, &peer, packet = std::move(packet)]() mutable {

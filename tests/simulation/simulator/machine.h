@@ -38,6 +38,9 @@ class Machine final : private replica::Host {
   void set_sync_latency(Duration sync_latency) { sync_latency_ = sync_latency; }
   // Applies to the reads that a real member runs on other threads.
   void set_history_read_latency(Duration latency) { history_read_latency_ = latency; }
+  void set_uncached_table(std::optional<store::Table> table) { disk_.set_uncached_table(table); }
+  // Delays each snapshot chunk that this member sends by `delay` for each byte.
+  void set_chunk_byte_delay(Duration delay) { chunk_byte_delay_ = delay; }
   void corrupt_worker() { worker_.corrupt_memory(); }
   void kill_worker();
   void stall_worker(Duration duration);
@@ -59,6 +62,7 @@ class Machine final : private replica::Host {
   void publish_update(replica::Stage stage, const pb::StateUpdate& update) override;
   void publish_snapshot(replica::Stage stage) override;
 
+  void send_packet(MemberId peer_id, pb::PeerMessage packet);
   // Runs `action` after `delay`, unless `is_scheduled` is already set or the process crashes first.
   void schedule_once(bool& is_scheduled, Duration delay, std::function<void()> action);
   void schedule_tick();
@@ -77,6 +81,7 @@ class Machine final : private replica::Host {
   std::unique_ptr<replica::Node> node_;
   Duration sync_latency_ = 1ms;
   Duration history_read_latency_{};
+  Duration chunk_byte_delay_{};
   uint64_t crash_count_ = 0;
   std::map<replica::Stage, EpochNumber> published_epochs_;
   bool has_lost_data_ = false;

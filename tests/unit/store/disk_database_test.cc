@@ -82,6 +82,31 @@ class DiskDatabaseTest : public testing::Test {
   std::optional<DiskDatabase> database;
 };
 
+TEST_F(DiskDatabaseTest, CacheOnlyReadMissesARowOfATableFile) {
+  append_entries(1);
+  const std::array tables = {Table::kState, Table::kRequests, Table::kResults};
+  const auto make_key = [](int index) { return "key" + encode_number(index); };
+  const std::string value(100, 'v');
+  const auto batch = std::make_shared<WriteBatch>();
+  for (const Table table : tables) {
+    for (int index = 0; index < 20'000; ++index)
+      batch->mutations.push_back({Mutation::Kind::kPut, table, make_key(index), value});
+  }
+  {
+    const auto store = directory.open_tables();
+    store->write_batches(std::array<std::shared_ptr<const WriteBatch>, 1>{batch});
+    store->sync_writes();
+  }
+  const auto store = directory.open_tables();
+  for (const Table table : tables) {
+    for (int index = 0; index < 20'000; index += 500) {
+      EXPECT_THROW(store->find_row(table, make_key(index), ReadMode::kCacheOnly), CacheMiss);
+      EXPECT_EQ(store->find_row(table, make_key(index)), value);
+      EXPECT_EQ(store->find_row(table, make_key(index), ReadMode::kCacheOnly), value);
+    }
+  }
+}
+
 TEST_F(DiskDatabaseTest, TrustsOnlyAStoreThatItHasSynced) {
   EXPECT_EQ(open_database().check_store(), kUnverified);
   append_entries(10);
