@@ -17,3 +17,4 @@ A file that release 0.4 or a restore wrote lacks that id until the member has ha
 
 **Test.** `test_empty_member_recovers_from_the_replacements_in_its_updated_config` in `tests/integration/test_member_files.py`.
 `test_empty_member_recovers_from_the_additions_in_its_updated_config` and `SeedMembersTest` cover additions.
+The former is an expected failure without that id, where an added member cannot be told from one that was added and removed.

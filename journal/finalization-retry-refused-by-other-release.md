@@ -12,4 +12,4 @@ The first fix missed the finalization of the active module, which is logged as `
 the gateway run 0.4, no code of a later release sees the retry.
 
 **Test.** `tests/integration/test_upgrade.py`: `test_retry_of_a_finalization_gets_its_result_from_a_member_of_another_release`.
-With a leader of 0.4: `test_previous_release_known_issues.py`.
+With a leader of 0.4: `test_previous_release_known_issues.py`, which has an expected failure for a gateway of 0.4.

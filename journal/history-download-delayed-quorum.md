@@ -51,7 +51,8 @@ serve old history.
 
 `test_restarted_majority_writes_before_its_lagging_member_has_the_history` in `tests/integration/test_snapshot_transfer.py`,
 `tests/unit/store/deferred_history_test.cc`, and `CatchUp.LeaderWithoutOldRequestIdsAppliesNoRetry`. Two thirds of the
-random simulation's seeds defer history at once.
+random simulation's seeds defer history at once. `tests/simulation/scenarios/slow_link_test.cc` is an expected failure for a link
+that needs over 30 s for the required results.
 
 A model that did not write the change reviewed that setting. It narrows the simulation, because the seeds with a short
 `recovery_timeout` no longer use the default `history_deferral_delay`. It hid no failure: seeds 1 to 2,000 also passed

@@ -25,8 +25,11 @@ unless a snapshot was installed meanwhile. It completes a transfer chunk with th
 are in memory, and with the state. A thread also writes `members.bin`. The loop waits 100 ms for it, and without limit only for
 the first file of a member that could bootstrap.
 
-The lookup of a request id still reads on the loop, and so does a member that downloads its history. For the former, an election
-is the remedy: a leader that cannot look up ids cannot admit commands.
+The leader looks up request ids only in memory and in RocksDB's cache. After a miss, the submission waits for a thread, and others
+pass it. If one of its ids gets a result during that read, the read is repeated. A read that lasts an election timeout makes the
+leader hand over, because it may be unable to admit any command.
+
+A member that downloads its history still reads on the loop, and so does the first seal after a start, for one row.
 
 ## Cost
 
@@ -34,5 +37,6 @@ Shorter pages from a slow disk, and one `getrusage` for each page. Two thread wa
 
 ## Test
 
-`tests/unit/store/history_page_test.cc`, and `tests/integration/test_stalled_history_read.py`, whose case of a request id is an
-expected failure. No test stalls trimming, a relay's catch-up or `members.bin`.
+`tests/unit/store/history_page_test.cc`, `tests/simulation/scenarios/stalled_lookup_test.cc`,
+`DiskDatabaseTest.CacheOnlyReadMissesARowOfATableFile` and `tests/integration/test_stalled_history_read.py`. The latter's tests of
+trimming, a relay's catch-up and `members.bin` failed on a build that did that work on the loop again.

@@ -13,6 +13,7 @@ needs a sync within the last 2 s by a majority of the remaining voters, for whic
 message changed, so this covers followers of 0.4. The leader does not step down, because an election needs the same disks.
 
 **Cost.** In an idle cluster, a removal or denial takes one more fsync and a retry after 10 ms. It gets a retryable 503 if that
-takes [over 4 s](slow-disks-refused-key-denial.md). A voter that waits for a snapshot counts as stalled, so a removal that needs its vote is refused until then.
+takes [over 4 s](slow-disks-refused-key-denial.md).
+A [downloading voter](downloading-voter-blocked-a-removal.md) first counted as stalled too.
 
 **Tests.** `tests/simulation/scenarios/stalled_disk_test.cc`, and `test_key_denial_does_not_rely_on_a_stalled_voter`.

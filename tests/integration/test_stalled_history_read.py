@@ -77,11 +77,11 @@ def test_stalled_history_read_causes_no_election(create_cluster, tmp_path, read_
 
 
 def test_trimming_reads_no_table_file_on_the_event_loop(create_cluster, tmp_path):
-    cluster = create_cluster(member_count=1, settings={"replica": {"retained_epochs": 30, "retained_results": 30}})
+    cluster = create_cluster(member_count=1, settings={"replica": {"retained_epochs": 120, "retained_results": 120}})
     (member,) = cluster.members
-    create_daemons(cluster, range(20))
+    create_daemons(cluster, range(100))
     restart_with_stalled_reads(member, tmp_path)
-    create_daemons(cluster, [20])  # The first seal reads the previous epoch.
+    create_daemons(cluster, [100])  # The first seal reads the previous epoch.
     (tmp_path / "armed").touch()
 
     def is_trimmed():
@@ -89,7 +89,7 @@ def test_trimming_reads_no_table_file_on_the_event_loop(create_cluster, tmp_path
             return True
         member.send_command({"type": "attribute.set", "scope": "cluster", "key": "k", "value": os.urandom(4).hex()})
         status = read_replica_status(member)
-        return status.metrics["store_retained_epochs"] < status.epoch - 20
+        return status.metrics["store_retained_epochs"] < status.epoch - 100
 
     wait_until(is_trimmed, "the trimming of the epochs before the restart")
     assert (tmp_path / "armed").exists()

@@ -1,0 +1,18 @@
+# Equally slow disks refused concurrent writes
+
+**Found by.** A model comparing slow disks with release 0.4.
+
+**Symptom.** With an fsync of 1.2 s on every member, six writers got 16 results and 844 times `no_quorum`. Release 0.4 refused
+none. A removal took 12 s instead of 1.2 s.
+
+**Cause.** A vote takes [two fsyncs](unsynced-progress-mark.md), and three limits assumed one: 2 s for a seal, 2 s for a voter's
+sync, and 1.5 s for the leader's lag. A removal waited for two probes, its own vote, and two files in sequence.
+
+**Fix.** The first two limits grow with the disk's previous sync, and the third with the majority's commit latency. A fast disk
+that stalls is therefore noticed as early as before, and reads are still stale after 2 s. The leader has one probe in progress,
+and `tokens.bin` and `revocations.bin` are written concurrently.
+
+**Cost.** A disk that stalls after a slow sync is noticed later: by its member within 5 s, and by the leader within 10 s. A write
+still takes two fsyncs, so the slowest disks that avoid every timeout are faster than in 0.4.
+
+**Test.** `SteadilySlowDisks*` and `RemovalNeedsOneProbe` in `tests/simulation/scenarios/stalled_disk_test.cc`.
