@@ -42,9 +42,12 @@ void HistoryLoader::request_deltas() {
   query.set_accepts_error(true);
   context_.upstream.read_history(query, [this, load_number = load_number_](const auto& reply) {
     if (load_number != load_number_) return;
-    // After a failover, the upstream's member may lag.
-    if (!reply || !reply->error().empty() || (reply->newest_epoch() != 0 && reply->newest_epoch() < next_epoch_))
+    if (!reply || !reply->error().empty()) return schedule_retry();
+    // After a failover or a crash, the history of the upstream's member may lag. Without quorum, it stays behind.
+    if (reply->newest_epoch() != 0 && reply->newest_epoch() < next_epoch_) {
+      if (context_.upstream.is_stale()) on_done_();
       return schedule_retry();
+    }
     progress_time_ = context_.host.get_time();
     if (const std::optional<EpochNumber> next_epoch = add_deltas(*reply); next_epoch && *next_epoch <= last_epoch_) {
       next_epoch_ = *next_epoch;
