@@ -210,6 +210,19 @@ def test_a_placement_outside_the_sample_rejects_the_command(create_cluster):
     check_promise(answer["status"] == "rejected", "a map on which placement aborts was committed")
 
 
+@mark_known_issue("a restore does not check its records")
+def test_a_restore_stops_at_a_record_that_would_hold_the_feed(create_cluster):
+    cluster = create_cluster("clustermapd", member_count=1)
+    create_pool(cluster, "inject.index.abort")
+    (member,) = cluster.members
+    backup_file = cluster.directory / "backup"
+    cluster.run_program("backup", "save", "--config", member.config_file, backup_file)
+    cluster.kill_nodes()
+    arguments = ["backup", "restore", "--config", member.config_file, "--file", backup_file]
+    result = subprocess.run([BINARY_DIRECTORY / "clustermapd-faults", *arguments])
+    check_promise(result.returncode != 0, "the restore installed a map that subscribers fail on")
+
+
 @mark_known_issue("native code outside the steps has no quarantine")
 def test_a_bug_outside_the_steps_does_not_crash_loop_a_relay(create_cluster, start_program, key_file, public_key):
     cluster = create_cluster("clustermapd-faults", member_count=1)
