@@ -17,6 +17,7 @@ from harness.waiting import wait_until
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = Path(os.environ.get("CLUSTERMAP_BINARY_DIRECTORY", REPOSITORY_DIRECTORY / "build/release/bin"))
+LIVE_STATES = "D,R,S,T,t"
 MEMBER_PORT_COUNT = 3
 LIBRARY_FILE = os.environ.setdefault(
     "CLUSTERMAP_LIBRARY", str(REPOSITORY_DIRECTORY / "build/release/src/client/libclustermap.so")
@@ -77,16 +78,22 @@ class Node:
         """Lists live processes of the node, such as the "worker" processes whose parent is the "replica"."""
         if self.process is None:
             return []
-        command = ["pgrep", "--pgroup", str(self.process.pid), "--runstates", "D,R,S,T,t"]
+        command = ["pgrep", "--pgroup", str(self.process.pid), "--runstates", LIVE_STATES]
         if parent_role is not None:
             command += ["--parent", ",".join(map(str, self.find_process_ids(parent_role) or [0]))]
         if role is not None:
             command += ["--full", f" {role} --"]
         return [int(line) for line in subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout.split()]
 
+    def _has_threads(self) -> bool:
+        """A process whose main thread is a zombie keeps its sockets and locks until its last thread has exited."""
+        assert self.process is not None
+        command = ["pgrep", "--lightweight", "--pgroup", str(self.process.pid), "--runstates", LIVE_STATES]
+        return subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode == 0
+
     def _wait_for_exit(self) -> None:
         if self.process is not None:
-            wait_until(lambda: not self.find_process_ids(), f"exit of {self.directory.name}")
+            wait_until(lambda: not (self.find_process_ids() or self._has_threads()), f"exit of {self.directory.name}")
             self.process.wait()
             self.process = None
 

@@ -62,7 +62,6 @@ def test_reads_equal_the_rest_responses(client, shared_cluster):
         (client.list_members(), "members"),
         (client.get_placement("volumes", object_name="a+b c"), "placement?pool=volumes&object=a%2Bb%20c"),
         (client.get_topology(), "topology"),
-        (client.get_health(), "health"),
         (client.get_epoch(2), "epochs/2"),
         (client.list_epochs(since=1, changes=True), "epochs?since=1&changes=true"),
         (client.list_commands(principal="admin"), "commands?principal=admin"),
@@ -70,6 +69,8 @@ def test_reads_equal_the_rest_responses(client, shared_cluster):
         (client.wait_for_barrier(2), "barrier?epoch=2"),
     ]:
         assert response == shared_cluster.members[0].get(f"/v1/{target}").json, target
+    # Some warnings, such as `module_interpreted` and `slow_disk`, are transient and local to a member.
+    wait_until(lambda: client.get_health() == shared_cluster.members[0].get("/v1/health").json, "equal health")
     assert client.get_upgrade()["active_module"] == client.get_status()["active_module"]
     assert [epoch["epoch"] for epoch in itertools.islice(client.watch_epochs(1), 2)] == [1, 2]
 
