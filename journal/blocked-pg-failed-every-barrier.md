@@ -15,8 +15,14 @@ A model testing this fix replaced one daemon of a cut-off set. Its successor's c
 process still granted leases, and a fenced instance wrote after the barrier. A confirmation now counts only if the daemon has
 not booted since the PG's last report of peering. So a restart of that daemon also ends the exemption.
 
-**What remains.** That knowledge is in the leader's memory. A PG that has not peered under the current leader, or since its
-creation, fails the barrier as before. Closing that needs past intervals from the stored epochs, which may be trimmed.
+**A new leader** lacks that knowledge for a PG that was already blocked. It now reads the PG's acting sets from the stored
+epochs, backward, and checks each page against the section digests. A down process holds its `up_from_epoch` and
+`alive_through_epoch`, so it serves no interval that ended earlier. Neither does any set before the PG's `last_clean_epoch`.
+
+**What remains.** If the epochs since the later of these bounds are trimmed, or precede a restore, the barrier still fails until
+the PG peers or the daemon is marked lost. The cluster keeps more epochs for a PG that reports `last_clean_epoch`. The example
+store reports none before it has peered.
+
 A second attempt let the example's primary report its peering although an acting daemon does not answer. The test still
 failed, because that primary also reaches no daemon of an earlier interval, so it was reverted. Exempting a pool with fewer
 unconfirmed daemons than its `min_size` is unsafe, because the map does not show an earlier, lower `min_size`.
@@ -24,6 +30,8 @@ unconfirmed daemons than its `min_size` is unsafe, because the map does not show
 Trimming no longer blocks peering itself: the primary then [asks every daemon](store-old-copy-blocks-peering.md). Retaining
 the epochs of a blocked PG without limit would let one PG fill the members' disks.
 
-**Cost.** If daemons serve by peering, each survey makes one more pass over the reports, on its background thread.
+**Cost.** If daemons serve by peering, each survey makes one more pass over the reports, on its background thread. A barrier
+with such a PG makes the leader read two pages for up to 250 epochs each, once, and fails until that ends.
 
-**Tests.** `tests/object_store/test_store_blocked_pg.py`, whose case with a restart is expected to fail.
+**Tests.** `tests/object_store/test_store_blocked_pg.py` and `tests/unit/controller/unpeered_pgs_test.cc`, whose check
+with trimmed epochs is expected to fail.

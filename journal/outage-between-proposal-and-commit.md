@@ -4,12 +4,23 @@ Found by a model testing the core. A command has the time of its proposal, and a
 
 ## A fence lost its TTL
 
-A fence of 15 s that was open during an outage was in the map for 1 s. The entry now has `ttl_seconds`, and every
-controller records when it arrives. The TTL must have passed since then too. A member that caught up late and then leads
-keeps a fence for up to twice its TTL. Test: `BlocklistExpiry.CountsTheTtlFromALateArrival`.
+A fence of 15 s that was open during an outage was in the map for 1 s. The entry now has `ttl_seconds`, which must also have
+passed since its commit. At first each controller remembered the arrival, which a restart or a snapshot erased.
 
-Still open: the arrival is only in memory, so a controller that starts after the commit, or gets the entry in a snapshot,
-expires it at `expires_at_ms`. Restarting the TTL in those cases could keep a long fence forever.
+The leader's controller now sends `blocklist.confirm` once it sees new entries. That command's timestamp follows their commit,
+and one unpublished record keeps it for up to 64 ranges of versions. Merging the two ranges with the closest delays keeps it bounded.
+If the command is rejected, as after a rollback, the TTL counts from the controller's first sight of the newest
+entry. A repeated `blocklist.add` with a shorter TTL and a later `expires_at_ms` had the same gap, and now keeps the remainder.
+
+| Option | Why not |
+| --- | --- |
+| Restart the TTL when a controller starts | Frequent restarts keep a long fence forever |
+| Write the commit time into the entry | A second epoch for each fence, and its new version fails `if_version` and `undo` |
+
+Cost: at most one command per second while fences with a TTL are added, and no epoch. The controller also follows the system
+section. If an outage starts between a fence and its confirmation, the TTL starts again after it.
+
+Tests: `test_fence_ttl.py`, `DelayedFenceTest` and `AccessTest.DelayedFenceKeepsItsTtl…`.
 
 ## A guarded command was applied with old evidence
 

@@ -20,6 +20,7 @@ struct PgStatus {
   std::vector<DaemonId> complete_daemon_ids{};
   uint64_t byte_count = 0;  // Of one copy, or of all `k` data shards. It counts toward the pool's quota.
   // The newest epoch in which the PG was clean, or 0. The cluster retains the epochs from this one on.
+  // Barriers assume that no earlier acting set serves.
   Epoch last_clean_epoch = 0;
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <deque>
 #include <set>
 
 #include "base/record_reader.h"
@@ -14,27 +13,26 @@ class BlocklistExpiry {
  public:
   static constexpr size_t kMaxScannedCount = 100'000;
   static constexpr size_t kMaxExpiredCount = 10'000;
-  static constexpr size_t kMaxArrivalCount = 1'000'000;
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  // Call for each write of an epoch. An outage may separate a command's timestamp from its commit, so an entry's TTL
-  // also counts from this call.
-  void record_write(const RecordReader& records, std::string_view key, TimePoint now);
   // Continues the scan of the previous call. Returns a `blocklist.expire` command for each entry found so far that
-  // still exists and has expired at `unix_time_ms`.
+  // still exists and has expired at `unix_time_ms`, after a `blocklist.confirm` if the latest complete scan found
+  // entries without a commit time. See map/fence_commits.h.
   CommandBodies list_expiries(const RecordReader& records, int64_t unix_time_ms, TimePoint now = {});
 
  private:
-  // The entries with versions in this range arrived in the second before `end_time`.
-  struct Arrival {
-    uint64_t first_version;
-    uint64_t last_version;
-    TimePoint end_time;
+  // The entries with a TTL and no commit time that a scan has found.
+  struct Unconfirmed {
+    uint64_t first_version = UINT64_MAX;
+    int64_t start_ms = INT64_MAX;
   };
 
-  bool has_ttl_elapsed(uint64_t version, std::chrono::seconds ttl, TimePoint now) const;
-
-  std::deque<Arrival> arrivals_;  // Ascending.
+  // The highest version of an entry with a TTL, and when it was first scanned. That bounds all commit times even if
+  // `blocklist.confirm` is rejected, as after a rollback.
+  uint64_t last_version_ = 0;
+  TimePoint last_version_time_;
+  uint64_t scanned_version_ = 0;  // The scan in progress misses no entry up to this version.
+  Unconfirmed unconfirmed_;
   std::string next_key_;
   std::set<std::string> expired_keys_;
 };

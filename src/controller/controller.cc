@@ -59,14 +59,15 @@ void log_unapplied_commands(const pb::ReplicaEvent& reply) {
 class Controller {
  public:
   Controller(net::EventLoop& loop, const NodeConfig& config)
-      : replica_(loop, config, pb::ROLE_CONTROLLER, kPublishedSections,
+      : replica_(loop, config, pb::ROLE_CONTROLLER, kAllSections,
                  {.on_snapshot = [this] { add_epoch(std::nullopt); },
                   .on_update = [this](const pb::StateUpdate& update) { handle_update(update); },
                   .on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
         records_(replica_.get_state().records),
         tracker_(records_, read_settings(config)),
-        status_(loop, replica_.get_state(), records_,
-                [this] { return tracker_.list_suspect_daemons(get_service_time()); }),
+        status_(
+            loop, replica_.get_state(), records_, [this] { return tracker_.list_suspect_daemons(get_service_time()); },
+            std::bind_front(&ReplicaClient::send_request, &replica_)),
         tick_timer_(loop) {
     tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   }
@@ -85,10 +86,9 @@ class Controller {
   }
 
   void handle_update(const pb::StateUpdate& update) {
+    if (!update.has_delta()) return;
     std::vector<std::string_view> keys;
     for (const pb::Write& write : update.delta().writes()) keys.push_back(write.key());
-    const auto arrival_time = net::Clock::now();
-    for (const std::string_view key : keys) blocklist_expiry_.record_write(records_, key, arrival_time);
     if (!is_leading() && tracker_.detect_reported_failure(keys, get_service_time())) {
       failures_.schedule.record_reported_batch(get_service_time());
     }
@@ -163,7 +163,8 @@ class Controller {
     if (!is_scan_due) return;
     submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
     const int64_t expiry_time_ms = replica_.get_status().expiry_time_ms();
-    submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, expiry_time_ms, tick_time));
+    submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, expiry_time_ms, tick_time),
+                        {.first_report_time = std::nullopt, .is_conclusive = true});
     status_.scan_reports(now);
     submit_due_commands(fullness_changes_, status_.list_fullness_changes());
     const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);

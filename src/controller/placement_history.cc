@@ -2,6 +2,10 @@
 
 namespace clustermap::controller {
 
+bool is_placement_key(std::string_view key) {
+  return key.starts_with(map::kDaemonPrefix) || contains_key(to_mask(Section::kPools), key);
+}
+
 void PlacementHistory::add_epoch(const RecordSet& records, EpochNumber epoch,
                                  const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now) {
   if (!changed_keys) versions_.clear();
@@ -9,7 +13,7 @@ void PlacementHistory::add_epoch(const RecordSet& records, EpochNumber epoch,
   PlacementVersion::KeySet keys;
   for (const std::string_view key : changed_keys.value_or(std::vector<std::string_view>())) {
     changes_daemon |= key.starts_with(map::kDaemonPrefix);
-    if (key.starts_with(map::kDaemonPrefix) || contains_key(to_mask(Section::kPools), key)) keys.emplace(key);
+    if (is_placement_key(key)) keys.emplace(key);
   }
   if (versions_.empty() || !keys.empty()) {
     Version& version = versions_.emplace_back(epoch, now);

@@ -11,6 +11,9 @@
 
 namespace clustermap::controller {
 
+// Whether a write of `key` can change a PG's mapping.
+bool is_placement_key(std::string_view key);
+
 // Everything that decides a PG's mapping, from `first_epoch` until the next version. Any thread may read a copy.
 struct PlacementVersion {
   using KeySet = std::set<std::string, std::less<>>;

@@ -19,6 +19,7 @@ constexpr int kIdleTimeFactor = 3;
 constexpr ptrdiff_t kMaxQueryCount = 1024;
 // A daemon reports at least every 5 s.
 constexpr ServiceTime kReportArrivalTime{6000};
+constexpr ServiceTime kReadRetryDelay{5000};
 constexpr size_t kMaxNamedCount = 5;
 
 std::string join_names(const std::vector<std::string>& names) {
@@ -210,17 +211,34 @@ void StatusMonitor::answer_peering_query(const pb::ControllerQuery& query,
                                          std::function<void(pb::ControllerAnswer)> on_answer) {
   if (state_.epoch < query.min_epoch() || peering_query_count_ >= kMaxQueryCount) return;
   ++peering_query_count_;
+  const bool are_reports_pending = now_ - listening_start_.value_or(now_) < kReportArrivalTime;
   background_.run_task(
-      [this, query, versions = history_.copy_versions(), table = table_] {
-        pb::ControllerAnswer answer;
-        answer.set_query_id(query.query_id());
-        *answer.mutable_unpeered_pgs() = unpeered_pgs_.find_unpeered_pgs(table, versions, query.peering());
-        return answer;
+      [this, query, versions = history_.copy_versions(), table = table_, are_reports_pending] {
+        return unpeered_pgs_.find_unpeered_pgs(table, versions, query.peering(), are_reports_pending);
       },
-      [this, on_answer = std::move(on_answer)](pb::ControllerAnswer answer) {
+      [this, query_id = query.query_id(), on_answer = std::move(on_answer)](UnpeeredPgTracker::Answer result) {
         --peering_query_count_;
+        pb::ControllerAnswer answer;
+        answer.set_query_id(query_id);
+        *answer.mutable_unpeered_pgs() = std::move(result.pgs);
         on_answer(std::move(answer));
+        read_histories(std::move(result.missing_histories));
       });
+}
+
+// A barrier repeats its query until no PG remains.
+void StatusMonitor::read_histories(std::map<PoolId, std::vector<PgSinceEpoch>> pgs) {
+  if (pgs.empty() || now_ < next_read_time_) return;
+  next_read_time_ = ServiceTime::max();
+  acting_set_reader_.read_acting_sets(state_, std::move(pgs), [this](std::optional<ActingSetHistories> histories) {
+    next_read_time_ = histories ? now_ : now_ + kReadRetryDelay;
+    if (!histories) return;
+    background_.run_task(
+        [this, added = *std::move(histories)]() mutable {
+          return (unpeered_pgs_.add_histories(std::move(added)), true);
+        },
+        [](bool) {});
+  });
 }
 
 void StatusMonitor::answer_query(const pb::ControllerQuery& query,

@@ -24,8 +24,13 @@ class StatusMonitor {
   using SuspectSource = std::function<SuspectDaemons()>;
 
   // `records` are those of `state`.
-  StatusMonitor(net::EventLoop& loop, const EpochState& state, const RecordReader& records, SuspectSource list_suspects)
-      : state_(state), records_(records), list_suspects_(std::move(list_suspects)), background_(loop) {}
+  StatusMonitor(net::EventLoop& loop, const EpochState& state, const RecordReader& records, SuspectSource list_suspects,
+                ActingSetReader::RequestSender send_request)
+      : state_(state),
+        records_(records),
+        list_suspects_(std::move(list_suspects)),
+        background_(loop),
+        acting_set_reader_(background_, std::move(send_request)) {}
 
   // Call it for every epoch, also while another member leads. See PlacementHistory::add_epoch().
   void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now) {
@@ -66,6 +71,7 @@ class StatusMonitor {
   // Runs on the thread of `background_`, after the surveyor has its inputs.
   void track_unpeered_pgs(std::span<const PlacementVersion> versions);
   void answer_peering_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
+  void read_histories(std::map<PoolId, std::vector<PgSinceEpoch>> pgs);
   void send_answer(uint64_t query_id, std::optional<pb::ControllerAnswer> answer);
   std::optional<bool> evaluate_pool_fullness(const fb::Pool& pool, const pb::PoolUsage& usage) const;
 
@@ -88,6 +94,8 @@ class StatusMonitor {
   PgSurveyor surveyor_;             // Used only by the thread of `background_`.
   UnpeeredPgTracker unpeered_pgs_;  // Likewise.
   net::BackgroundThread background_;
+  ActingSetReader acting_set_reader_;
+  ServiceTime next_read_time_{};  // Of `acting_set_reader_`. The maximum while it reads.
 };
 
 }  // namespace clustermap::controller

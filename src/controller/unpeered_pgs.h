@@ -1,21 +1,29 @@
 #pragma once
 
-#include "controller/past_placements.h"
+#include "controller/acting_set_reader.h"
 #include "controller/status_table.h"
 
 namespace clustermap::controller {
 
 // Follows the former acting sets that may still serve each PG. A primary that names complete copies has peered, which
-// stops every earlier interval, so only the acting sets since the PG's last such report remain. Does no I/O.
+// stops every earlier interval, so only the acting sets since the PG's last such report remain. For a PG without such a
+// report, it uses the acting sets of the stored epochs. Does no I/O.
 class UnpeeredPgTracker {
  public:
+  struct Answer {
+    pb::ControllerAnswer::UnpeeredPgs pgs;
+    // Some of `pgs`, whose histories may exempt them. Empty if one of `pgs` is known not to be exempt.
+    std::map<PoolId, std::vector<PgSinceEpoch>> missing_histories;
+  };
+
   // Call it more often than `versions`, whose last is the current map, are released. Collects the former acting sets of
   // each PG that `table` does not show as peered in `min_epoch` or later.
   void update_pgs(const StatusTable& table, std::span<const PlacementVersion> versions, EpochNumber min_epoch = 1);
   // Finds the PGs in which an acting set that ended by `query.epoch` may still serve while it is cut off.
-  pb::ControllerAnswer::UnpeeredPgs find_unpeered_pgs(const StatusTable& table,
-                                                      std::span<const PlacementVersion> versions,
-                                                      const pb::ControllerQuery::Peering& query);
+  // With `are_reports_pending`, a PG without any report may have peered, so its history does not count as missing.
+  Answer find_unpeered_pgs(const StatusTable& table, std::span<const PlacementVersion> versions,
+                           const pb::ControllerQuery::Peering& query, bool are_reports_pending);
+  void add_histories(ActingSetHistories histories);
 
  private:
   // An acting set that may serve is in `former_acting_sets`, or has been acting in `first_epoch` or later.
@@ -26,8 +34,9 @@ class UnpeeredPgTracker {
     std::vector<map::DaemonList> former_acting_sets{};
   };
 
-  // By pool id and PG. Any acting set may serve an absent PG.
+  // By pool id and PG.
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, Pg> pgs_;
+  ActingSetHistories histories_;  // Of PGs that `pgs_` lacks.
 };
 
 }  // namespace clustermap::controller

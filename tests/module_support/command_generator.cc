@@ -154,6 +154,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"orchestrator", R"({"type": "client.revoke", "name": "vm-1"})"_json},
       {"orchestrator", R"({"type": "blocklist.add", "address": "192.0.2.0/24", "ttl_seconds": 1})"_json},
       {kControllerPrincipal, R"({"type": "blocklist.expire", "address": "192.0.2.0/24"})"_json},
+      {kControllerPrincipal, R"({"type": "blocklist.confirm", "last_version": 1, "start_ms": 1})"_json},
       {"orchestrator", R"({"type": "blocklist.add", "client": "vm-0", "instance_id": "a1"})"_json},
       {"orchestrator", R"({"type": "blocklist.remove", "client": "vm-0", "instance_id": "a1"})"_json},
       {"operator", R"({"type": "maintenance.enter", "scope": "rack:rack-2"})"_json},

@@ -7,7 +7,6 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
-from harness.known_issues import check_promise, mark_known_issue
 from object_store.store import POOL_NAME, SETTINGS, Store
 from object_store.test_store_fencing import (
     NAME,
@@ -18,8 +17,6 @@ from object_store.test_store_fencing import (
     write_until_acknowledged,
 )
 
-NEW_LEADER = mark_known_issue("a new leader does not know the former acting sets of a PG that was already blocked")
-
 
 def wait_for_decided_barrier(store, epoch):
     def get_decided_barrier():
@@ -29,7 +26,7 @@ def wait_for_decided_barrier(store, epoch):
     return wait_until(get_decided_barrier, "the confirmations of all up daemons")
 
 
-@pytest.mark.parametrize("restarts_member", [False, pytest.param(True, marks=NEW_LEADER)])
+@pytest.mark.parametrize("restarts_member", [False, True])
 def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluster, restarts_member):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"])
@@ -51,9 +48,7 @@ def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluste
         mark_daemons(store, "daemon.mark_down", [unrelated_daemon])
         assert get_acting_daemons(store) == acting_daemons
         epoch = store.apply_command("blocklist.add", client="vm", instance_id="second")
-        barrier = wait_for_decided_barrier(store, epoch)
-        assert barrier["pending_pgs"] in ([], [{"pool": POOL_NAME, "pg": 0}])
-        check_promise(barrier["reached"], f"the barrier failed: {barrier}")
+        assert request_barrier(store, epoch, 50_000)["reached"]
 
 
 def test_barrier_outlasts_the_lease_of_a_cut_off_primary_whose_successor_cannot_peer(create_cluster):
@@ -92,3 +87,7 @@ def test_barrier_does_not_take_a_successor_for_the_replaced_process_of_a_cut_off
             store.apply_command("daemon.replace", id=successor.id, public_key=public_key, force=True)
             store.start_daemons([successor])
             assert wait_for_decided_barrier(store, epoch)["pending_pgs"] == [{"pool": POOL_NAME, "pg": 0}]
+            store.cluster.members[0].kill()
+            store.cluster.start()
+            wait_for_decided_barrier(store, epoch)
+            assert request_barrier(store, epoch, 4000)["pending_pgs"] == [{"pool": POOL_NAME, "pg": 0}]

@@ -21,8 +21,8 @@ _AFFECTED_KINDS = {
     "pool.delete": {"client", "override", "attribute"},
     "pool.revoke_grants": {"client"},
 }
-# These write no daemon's record, despite their names.
-_UNRELATED_TYPES = ("daemon.confirm_alive", "daemon.set_source")
+# These write no record of a daemon or a fence, despite their names.
+_UNRELATED_TYPES = ("daemon.confirm_alive", "daemon.set_source", "blocklist.confirm")
 _IRREVERSIBLE_TYPES = {
     "daemon.mark_down": "only its next boot marks a daemon up",
     "daemon.mark_lost": "its peers have already given up its data",

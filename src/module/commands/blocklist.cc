@@ -1,3 +1,4 @@
+#include "map/fence_commits.h"
 #include "module/commands/table.h"
 #include "module/instance_fences.h"
 #include "module/token_scope.h"
@@ -7,6 +8,7 @@ namespace {
 
 constexpr uint32_t kMinSafeIpv4PrefixLength = 16;
 constexpr uint32_t kMinSafeIpv6PrefixLength = 48;
+constexpr size_t kMaxCommitRangeCount = 64;
 
 // Sets `text` to the canonical form.
 Status validate_address_range(JsonValue& value) {
@@ -64,6 +66,17 @@ int64_t select_later_expiry(int64_t first_ms, int64_t second_ms) {
   return first_ms == 0 || second_ms == 0 ? 0 : std::max(first_ms, second_ms);
 }
 
+const fb::FenceCommits* find_fence_commits(const Transaction& transaction) {
+  return map::find_decoded<fb::FenceCommits>(transaction, map::kFenceCommitsKey);
+}
+
+uint32_t compute_remaining_ttl_seconds(const Transaction& transaction, const fb::BlocklistEntry& entry) {
+  const std::optional<int64_t> end_ms = map::find_ttl_end_ms(find_fence_commits(transaction), entry);
+  if (!end_ms) return entry.ttl_seconds();
+  const int64_t remaining_seconds = (*end_ms - transaction.get_header().timestamp_ms + 999) / 1000;
+  return static_cast<uint32_t>(std::clamp<int64_t>(remaining_seconds, 0, entry.ttl_seconds()));
+}
+
 Status add_entry(Transaction& transaction, const Command& command) {
   const std::string key = make_entry_key(command.fields);
   RETURN_IF_ERROR(check_record_version<fb::BlocklistEntry>(transaction, command, key));
@@ -78,7 +91,11 @@ Status add_entry(Transaction& transaction, const Command& command) {
   if (const auto* previous = map::find_decoded<fb::BlocklistEntry>(transaction, key); previous != nullptr) {
     const int64_t later_expiry_ms = select_later_expiry(entry.expires_at_ms, previous->expires_at_ms());
     if (!command.is_forced) entry.expires_at_ms = later_expiry_ms;
-    if (entry.expires_at_ms == previous->expires_at_ms()) entry.ttl_seconds = previous->ttl_seconds();
+    if (entry.expires_at_ms == previous->expires_at_ms()) {
+      entry.ttl_seconds = previous->ttl_seconds();
+    } else if (entry.expires_at_ms != 0 && entry.expires_at_ms == later_expiry_ms) {
+      entry.ttl_seconds = std::max(entry.ttl_seconds, compute_remaining_ttl_seconds(transaction, *previous));
+    }
     if (entry.expires_at_ms != later_expiry_ms) {
       RETURN_IF_ERROR(check_token_scope(transaction, command.caller, "blocklist.remove", command.fields));
       RETURN_IF_ERROR(check_fence_pools(transaction, command.caller, entry.client));
@@ -115,6 +132,38 @@ Status expire_entry(Transaction& transaction, const Command& command) {
   return remove_entry(transaction, command);
 }
 
+// Merges the two adjacent ranges whose delays differ least, which extends a TTL by at most that difference.
+void merge_closest_ranges(std::vector<fb::CommitRange>& ranges) {
+  const auto get_difference = [](auto range) { return std::abs(range[0].delay_ms() - range[1].delay_ms()); };
+  auto first = ranges.begin();
+  for (auto range = first; range + 1 != ranges.end(); ++range) {
+    if (get_difference(range) < get_difference(first)) first = range;
+  }
+  first[1] = {first[1].last_version(), std::max(first[0].time_ms(), first[1].time_ms()),
+              std::max(first[0].delay_ms(), first[1].delay_ms())};
+  ranges.erase(first);
+}
+
+// The controller has seen the entries, so the timestamp of its command follows their commits.
+Status record_commit_time(Transaction& transaction, const Command& command) {
+  RETURN_IF_ERROR(check_record_version<fb::FenceCommits>(transaction, command, map::kFenceCommitsKey));
+  const abi::InputHeader& header = transaction.get_header();
+  const uint64_t last_version = command.fields.get_number("last_version");
+  if (last_version >= header.command_index) {
+    return make_error(kFailedPrecondition, "last_version", "last_version ", last_version,
+                      " is not less than the command's log index");
+  }
+  const fb::FenceCommits* stored = find_fence_commits(transaction);
+  fb::FenceCommitsT commits = stored == nullptr ? fb::FenceCommitsT() : map::unpack_record(*stored);
+  if (!commits.ranges.empty() && last_version <= commits.ranges.back().last_version()) return {};
+  const auto start_ms = std::min<uint64_t>(command.fields.get_number("start_ms"), header.timestamp_ms);
+  commits.version = header.command_index;
+  commits.ranges.emplace_back(last_version, header.timestamp_ms, header.timestamp_ms - static_cast<int64_t>(start_ms));
+  if (commits.ranges.size() > kMaxCommitRangeCount) merge_closest_ranges(commits.ranges);
+  transaction.send_write(map::kFenceCommitsKey, map::encode_record(commits));
+  return {};
+}
+
 constexpr ValueType kAddressRange = make_string_type("An IP address or a CIDR range", validate_address_range);
 constexpr Field kAddFields[] = {
     {"address", kAddressRange, "The address or range", kOptional},
@@ -123,6 +172,10 @@ constexpr Field kAddFields[] = {
     {"ttl_seconds", kSeconds, "Expire after this time (default: never)", kOptional},
 };
 constexpr auto kTargetFields = std::span(kAddFields).first(3);
+constexpr Field kCommitTimeFields[] = {
+    {"last_version", kUnsigned, "The entries up to this version are committed"},
+    {"start_ms", kUnsigned, "The earliest Unix time from which `expires_at_ms` of a new one counts"},
+};
 
 constexpr CommandType kBlocklistTypes[] = {
     {.name = "blocklist.add",
@@ -151,6 +204,12 @@ constexpr CommandType kBlocklistTypes[] = {
      .alternatives = "address | client instance_id",
      .apply_command = expire_entry,
      .validate_command = validate_target},
+    {.name = "blocklist.confirm",
+     .role = Role::kController,
+     .summary = "Record that new entries are committed, so that an outage before that shortens no TTL",
+     .details = "It makes no epoch",
+     .fields = kCommitTimeFields,
+     .apply_command = record_commit_time},
 };
 
 }  // namespace

@@ -1,35 +1,65 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "controller/blocklist_expiry.h"
+#include "map/fence_commits.h"
 #include "map/keys.h"
-#include "map/record_codec.h"
 #include "records/record_set.h"
 
 namespace clustermap::controller {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
 
-TEST(BlocklistExpiry, CountsTheTtlFromALateArrival) {
-  fb::BlocklistEntryT entry;
-  entry.version = 9;
-  entry.address = "192.0.2.1";
-  entry.expires_at_ms = 15'000;
-  entry.ttl_seconds = 15;
-  const std::string key = map::make_address_blocklist_key(entry.address);
+// An entry with a TTL of 15 s was proposed at 1 s, and committed at 60 s.
+class DelayedFenceTest : public testing::Test {
+ protected:
+  DelayedFenceTest() { put_entry(1, 9); }
+
+  void put_entry(uint32_t index, uint64_t version) {
+    fb::BlocklistEntryT entry;
+    entry.version = version;
+    entry.expires_at_ms = 16'000;
+    entry.ttl_seconds = 15;
+    records.put_record(map::make_instance_blocklist_key("vm", map::format_key_number(index)),
+                       map::encode_record(entry));
+  }
+
+  CommandBodies list_commands(std::chrono::milliseconds time) {
+    return expiry.list_expiries(records, time.count(), BlocklistExpiry::TimePoint(time));
+  }
+
   RecordSet records;
-  records.put_record(key, map::encode_record(entry));
-  const BlocklistExpiry::TimePoint arrival_time(60s);
   BlocklistExpiry expiry;
-  expiry.record_write(records, key, arrival_time);
-  EXPECT_THAT(expiry.list_expiries(records, 74'000, arrival_time + 14s), testing::IsEmpty());
-  EXPECT_THAT(expiry.list_expiries(records, 76'000, arrival_time + 16s), testing::SizeIs(1));
+  const std::string confirmation = R"({"last_version":9,"start_ms":1000,"type":"blocklist.confirm"})";
+};
 
-  // Known issue: a restarted controller does not know the arrival time.
-  BlocklistExpiry restarted_expiry;
-  const bool is_expired = !restarted_expiry.list_expiries(records, 74'000, arrival_time + 14s).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_expired), "is_expired");
+TEST_F(DelayedFenceTest, RestartedControllerCountsTheTtlFromTheRecordedCommit) {
+  EXPECT_THAT(list_commands(60s), ElementsAre(confirmation));
+  fb::FenceCommitsT commits;
+  commits.ranges.emplace_back(9, 60'000, 59'000);
+  records.put_record(map::kFenceCommitsKey, map::encode_record(commits));
+  expiry = {};
+  EXPECT_THAT(list_commands(74'999ms), IsEmpty());
+  expiry = {};
+  EXPECT_THAT(list_commands(75s), ElementsAre(HasSubstr("blocklist.expire")));
+}
+
+TEST_F(DelayedFenceTest, TtlCountsFromTheFirstScanIfTheConfirmationIsRejected) {
+  EXPECT_THAT(list_commands(60s), ElementsAre(confirmation));
+  EXPECT_THAT(list_commands(74'999ms), ElementsAre(confirmation));
+  EXPECT_THAT(list_commands(75s), ElementsAre(confirmation, HasSubstr("blocklist.expire")));
+}
+
+TEST_F(DelayedFenceTest, ConfirmsNoVersionThatTheScanMayHaveMissed) {
+  for (uint32_t index = 2; index <= BlocklistExpiry::kMaxScannedCount + 1; ++index) put_entry(index, 9);
+  EXPECT_THAT(list_commands(2s), IsEmpty());
+  put_entry(0, 10);
+  put_entry(BlocklistExpiry::kMaxScannedCount + 1, 11);
+  put_entry(BlocklistExpiry::kMaxScannedCount + 2, 9);
+  EXPECT_THAT(list_commands(3s), ElementsAre(confirmation));
 }
 
 }  // namespace

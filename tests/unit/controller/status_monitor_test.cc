@@ -9,7 +9,7 @@ namespace {
 TEST(StatusMonitorTest, AnswersTheRepetitionsOfAWaitingQueryOnce) {
   net::EventLoop loop;
   const EpochState state;
-  StatusMonitor monitor(loop, state, state.records, [] { return SuspectDaemons(); });
+  StatusMonitor monitor(loop, state, state.records, [] { return SuspectDaemons(); }, /*send_request=*/{});
   monitor.advance_time({});
   std::vector<uint64_t> answered_ids;
   for (const uint64_t id : {1, 1, 1, 2, 3}) {

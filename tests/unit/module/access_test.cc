@@ -1,3 +1,5 @@
+#include "map/fence_commits.h"
+#include "map/keys.h"
 #include "unit/module/fixture.h"
 
 namespace clustermap::module_support {
@@ -98,6 +100,37 @@ TEST_F(AccessTest, ExpiryNeedsTheTimestampAndTheVersion) {
   EXPECT_EQ(apply_json(expiry, kControllerPrincipal), "version_mismatch if_version");
   expiry.erase("if_version");
   EXPECT_EQ(apply_json(expiry, kControllerPrincipal), "failed_precondition");
+}
+
+TEST_F(AccessTest, DelayedFenceKeepsItsTtlThroughLaterConfirmationsAndAShorterRepetition) {
+  const auto find_entry = [&](int instance_id) {
+    const std::string key = map::make_instance_blocklist_key("vm-0", std::to_string(instance_id));
+    return map::find_decoded<fb::BlocklistEntry>(map.records, key);
+  };
+  const auto add_fence = [&](int instance_id, int ttl_seconds, int64_t commit_delay_ms) {
+    map.apply_valid_command(
+        {{"type", "blocklist.add"}, {"client", "vm-0"}, {"instance_id", instance_id}, {"ttl_seconds", ttl_seconds}});
+    const fb::BlocklistEntry& entry = *find_entry(instance_id);
+    const int64_t start_ms = entry.expires_at_ms() - int64_t{entry.ttl_seconds()} * 1000;
+    map.timestamp_ms += commit_delay_ms;
+    map.apply_valid_command(
+        {{"type", "blocklist.confirm"}, {"last_version", map.command_index}, {"start_ms", start_ms}},
+        kControllerPrincipal);
+    return map.timestamp_ms + int64_t{ttl_seconds} * 1000;
+  };
+  const auto find_end_ms = [&](int instance_id) {
+    return map::find_ttl_end_ms(map::find_decoded<fb::FenceCommits>(map.records, map::kFenceCommitsKey),
+                                *find_entry(instance_id));
+  };
+  const int64_t timely_end_ms = add_fence(0, 9000, 1000);
+  const int64_t delayed_end_ms = add_fence(1, 3600, 3'600'000);
+  for (int instance_id = 2; instance_id < 200; ++instance_id) add_fence(instance_id, 60, instance_id);
+  EXPECT_LT(map.records.find_record(map::kFenceCommitsKey)->size(), 2000);
+  EXPECT_EQ(find_end_ms(0), timely_end_ms);
+  EXPECT_EQ(find_end_ms(1), delayed_end_ms);
+  add_fence(1, 60, 0);
+  EXPECT_GE(find_end_ms(1), delayed_end_ms);
+  EXPECT_LT(find_end_ms(1), delayed_end_ms + 1000);
 }
 
 }  // namespace

@@ -1,0 +1,46 @@
+"""A fence's TTL counts from its commit."""
+
+import os
+import signal
+import time
+
+from harness import wait_until
+
+TTL_S = 6
+
+
+def test_fence_that_is_open_at_a_crash_of_all_members_keeps_its_ttl(create_cluster):
+    cluster = create_cluster(member_count=3)
+    leader = cluster.wait_for_leader()
+    followers = [member for member in cluster.members if member is not leader]
+    cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
+    for member in followers:
+        member.send_signal(signal.SIGSTOP)
+    fence = {"type": "blocklist.add", "client": "vm", "instance_id": "7", "ttl_seconds": TTL_S}
+    assert leader.send_command(fence, request_id="fence").status != 200
+    cluster.kill_nodes()
+    time.sleep(TTL_S)  # The outage.
+    restart_time = time.monotonic()
+    for member in (leader, followers[0]):
+        member.start()
+    cluster.apply_command(fence, request_id="fence")
+    for member in cluster.get_running_members():
+        for process_id in member.find_process_ids("controller"):
+            os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: leader.get("/v1/blocklist?consistency=linearizable").json.get("items") == [], "the expiry")
+    assert time.monotonic() - restart_time >= TTL_S
+
+
+def test_fence_expires_although_its_controller_restarts_within_each_ttl(create_cluster):
+    cluster = create_cluster(member_count=1)
+    cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": "7", "ttl_seconds": TTL_S})
+
+    def restart_unless_expired():
+        time.sleep(TTL_S / 2)
+        if cluster.members[0].get("/v1/blocklist").json.get("items") == []:
+            return True
+        cluster.kill_nodes()
+        cluster.start()
+        return False
+
+    assert wait_until(restart_unless_expired, "the expiry")
