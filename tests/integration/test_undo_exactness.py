@@ -1,12 +1,15 @@
 """`clustermapctl undo` reverts exactly its command or fails, and its exit code matches the log."""
 
 import json
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from clustermap import Client, RejectedError
 from clustermapctl import undo, undo_plan, writes
 from clustermapctl.command_line import parse_command_line
+from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.subscribers import boot_daemon, connect_daemon
 from harness.tokens import create_token, hash_token
@@ -198,3 +201,82 @@ def test_restored_fence_of_an_absent_client_keeps_its_owner(ctl):
     ctl.run_command(f"undo {apply_alone(ctl, 'command submit -', input_text=json.dumps(removal))} --yes")
     assert ctl.cluster.resolve_command(removal, token=other_token).status == 403
     ctl.cluster.apply_command(removal, token=owner_token)
+
+
+def list_attribute_keys(ctl, pool_name):
+    return [item["key"] for item in ctl.get_json(f"attribute list --scope pool:{pool_name}")["items"]]
+
+
+def test_deletions_of_one_epoch_are_told_apart_after_their_pools_swap_names(ctl):
+    names = ("left", "right")
+    for name in names:
+        ctl.run_command(f"pool create {name} --pg-count 8 --size 2")
+    removals = [{"type": "attribute.remove", "scope": f"pool:{name}", "key": "snapshot"} for name in names]
+    fences = [{"type": "blocklist.add", "client": name, "instance_id": 1} for name in names]
+    setup = [removal | {"type": "attribute.set", "value": "1"} for removal in removals]
+    setup += [*fences, *(fence | {"type": "blocklist.remove"} for fence in fences)]
+    batches = [{"type": "batch", "commands": list(commands)} for commands in zip(removals, fences)]
+    with Client(ctl.cluster.client_config_file) as client, ThreadPoolExecutor(2) as executor:
+
+        def apply_in_one_epoch():
+            client.submit_command({"type": "batch", "commands": setup})
+            client.read_json("/v1/flags", {"consistency": "linearizable"})
+            # A command that follows another at once waits for the next seal.
+            client.submit_command({"type": "attribute.set", "scope": "cluster", "key": "time", "value": time.time_ns()})
+            left, right = executor.map(client.submit_command, batches)
+            return left["epoch"] == right["epoch"] and left["log_index"]
+
+        log_index = wait_until(apply_in_one_epoch, "an epoch with both batches")
+    for name, new_name in [("left", "swapped"), ("right", "left"), ("swapped", "right")]:
+        ctl.run_command(f"pool update {name} --new-name {new_name}")
+    ctl.run_command(f"undo {log_index} --yes")
+    assert [list_attribute_keys(ctl, name) for name in names] == [[], ["snapshot"]]
+
+
+@pytest.mark.parametrize("later_pool, exit_code", [("own", 4), ("other", 0)])
+def test_later_command_is_matched_by_its_pool_and_not_by_the_name(ctl, later_pool, exit_code):
+    suffix = f"-{later_pool}"
+    for name in ("own", "other"):
+        ctl.run_command(f"pool create {name}{suffix} --pg-count 8 --size 2")
+    log_index = apply_alone(ctl, f"attribute set pool:own{suffix} snapshot 1")
+    apply_alone(ctl, f"attribute set cluster next_epoch {later_pool}")
+    apply_alone(ctl, f"attribute set pool:{later_pool}{suffix} snapshot 1")
+    for name, new_name in [("other", "former"), ("own", "other")]:
+        ctl.run_command(f"pool update {name}{suffix} --new-name {new_name}{suffix}")
+    ctl.run_command(f"undo {log_index} --yes", exit_code)
+    assert list_attribute_keys(ctl, f"other{suffix}") == (["snapshot"] if exit_code else [])
+
+
+def test_plan_that_does_not_restore_a_field_fails(ctl):
+    apply_alone(ctl, "agent add storage --public-key key.pem")
+    log_index = apply_alone(ctl, "agent add storage --public-key key.pem --needs-session-proofs true")
+    assert "needs_session_proofs" in ctl.run_command(f"undo {log_index} --yes", 2).stderr
+
+
+def test_batch_that_renames_a_pool_and_changes_its_records_is_restored(ctl):
+    ctl.run_command("pool create before --pg-count 8 --size 2")
+    ctl.run_command("client grant renamed --public-key key.pem --pool before:rw")
+    ctl.run_command("attribute set pool:before snapshot 1")
+    commands = [
+        {"type": "pool.update", "name": "before", "new_name": "after"},
+        {"type": "attribute.remove", "scope": "pool:after", "key": "snapshot"},
+        {"type": "client.revoke", "name": "renamed"},
+    ]
+    ctl.run_command(f"undo {apply_alone(ctl, 'command submit - --yes', input_text=json.dumps(commands))} --yes")
+    assert ctl.get_json("client show renamed")["item"]["pools"] == {"before": "rw"}
+    assert list_attribute_keys(ctl, "before") == ["snapshot"]
+
+
+@pytest.mark.parametrize("clock_offset_s", [7200, -7200])
+def test_restored_fence_keeps_its_expiry_whatever_the_local_clock(ctl, monkeypatch, clock_offset_s):
+    client_option = f"--client clock{clock_offset_s}"
+    apply_alone(ctl, f"blocklist add {client_option} --instance-id 1 --ttl 1h")
+    expected_ms = ctl.get_json(f"blocklist list {client_option}")["items"][0]["expires_at_ms"]
+    log_index = apply_alone(ctl, f"blocklist remove {client_option} --instance-id 1")
+    start_time = time.monotonic()
+    with monkeypatch.context() as patches:
+        patches.setenv("CLUSTERMAP_CONFIG", str(ctl.cluster.client_config_file))
+        patches.setattr(time, "time", lambda: time.time_ns() / 1e9 + clock_offset_s)
+        undo.undo_command(parse_command_line(f"undo {log_index} --yes".split()))
+    delay_ms = ctl.get_json(f"blocklist list {client_option}")["items"][0]["expires_at_ms"] - expected_ms
+    assert 0 <= delay_ms / 1000 <= time.monotonic() - start_time + 1

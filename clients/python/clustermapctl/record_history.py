@@ -28,7 +28,7 @@ def _parse_identity(kind: str, words: list[str]) -> dict[str, str]:
 
 def _read_current_item(client: Client, kind: str, identity: dict[str, str]) -> tuple[Any, Any]:
     """Returns the item or None, and the response."""
-    path, _, filters, _ = RECORD_KINDS[kind]
+    path, filters = RECORD_KINDS[kind].path, RECORD_KINDS[kind].filters
     try:
         if "{" in path:
             response = client.read_json(path.format_map({name: quote_segment(identity[name]) for name in identity}))

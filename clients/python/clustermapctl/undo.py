@@ -9,8 +9,10 @@ from clustermap import Client, RefusedError, RejectedError
 from clustermapctl import epochs, output, writes
 from clustermapctl.operation import Invocation
 from clustermapctl.order_condition import OrderConflictError
+from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
 from clustermapctl.record_names import RECORD_KINDS, format_changed_name
-from clustermapctl.undo_plan import UndoPlan, list_targets, parse_commands, plan_undo
+from clustermapctl.undo_plan import UndoPlan, list_renamed_targets, list_targets, parse_visible_commands, plan_undo
+from clustermapctl.undo_result import check_restored_items, correct_fence_ttls
 
 _CREDENTIAL_TYPES = ("agent.add", "client.grant", "relay.add")
 _CONTROLLER_PRINCIPALS = ("@controller", "@peering")
@@ -43,11 +45,14 @@ def _check_pools_empty(client: Client, commands: list[Any]) -> None:
             raise _make_rejection("unsafe_change", message)
 
 
-def _list_written_names(client: Client, result: Any) -> set[str]:
-    """If the commands are unknown, returns the records that its epoch has changed."""
-    if (commands := result.get("unredacted_commands", parse_commands(result))) is not None:
-        return list_targets(commands)
-    changes = epochs.read_epochs(client, result["epoch"], result["epoch"])[0]["changes"]
+def _make_conflict(log_index: int, names: set[str]) -> RejectedError:
+    description = output.format_names(sorted(names))
+    return _make_rejection("version_mismatch", f"the later command {log_index} has set {description}")
+
+
+def _list_written_names(client: Client, epoch: int) -> set[str]:
+    """The pools have their current names."""
+    changes = epochs.read_epochs(client, epoch, epoch)[0]["changes"]
     return {format_changed_name(change) for change in changes if change["kind"] in RECORD_KINDS}
 
 
@@ -57,13 +62,25 @@ def _check_no_later_command(client: Client, log_index: int, commands: list[Any])
     `if_version` misses a record that was created and deleted again, and a command that repeated the change.
     """
     names = {name for name in list_targets(commands) if name not in RECORD_KINDS}
+    # A later rename may turn one of these names into one of `names`, or the reverse.
+    indexes_by_name: dict[str, int] = {}
     for result in epochs.iterate_results(client, log_index + 1):
         log_index = result["log_index"]
         if result["status"] != "applied" or result["principal"] in _CONTROLLER_PRINCIPALS:
             continue
-        if changed_names := names & _list_written_names(client, result):
-            description = output.format_names(sorted(changed_names))
-            raise _make_rejection("version_mismatch", f"the later command {log_index} has set {description}")
+        if (later_commands := parse_visible_commands(result)) is None:
+            written_names = _list_written_names(client, result["epoch"])
+        else:
+            written_names = list_renamed_targets(later_commands, [])
+            if renames := list(filter(is_pool_rename, later_commands)):
+                indexes_by_name = {apply_renames(name, renames): index for name, index in indexes_by_name.items()}
+            indexes_by_name |= dict.fromkeys(filter(has_pool_name, written_names), log_index)
+            written_names = {name for name in written_names if not has_pool_name(name)}
+        if changed_names := names & written_names:
+            raise _make_conflict(log_index, changed_names)
+    if changed_names := names & indexes_by_name.keys():
+        first_index = min(indexes_by_name[name] for name in changed_names)
+        raise _make_conflict(first_index, {name for name in changed_names if indexes_by_name[name] == first_index})
     return log_index
 
 
@@ -79,7 +96,7 @@ def _check_no_side_effect(client: Client, plan: UndoPlan, is_forced: bool) -> An
     """A restoration can delete dependent records that later commands have created. Returns the checked preview."""
     preview = _preview_commands(client, plan.commands)
     # A long list of changes is truncated.
-    changes, permitted_keys = preview["changes"], set(plan.keys)
+    changes, permitted_keys = preview["changes"], {change["key"] for change in plan.changes}
     omitted_count = preview["change_count"] - len(changes)
     # --force permits the deletion of a pool with all that it contains.
     if is_forced and (deletions := [command for command in plan.commands if command["type"] == "pool.delete"]):
@@ -132,6 +149,8 @@ def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]
         _check_pools_empty(client, plan.commands)
     preview = _check_no_side_effect(client, plan, options.force)
     _check_pool_ids(client, plan.commands, pool_ids)
+    check_restored_items(plan, preview)
+    correct_fence_ttls(plan, preview)
     if "changes_hash" in preview:
         return {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}, None
     # The module of release 0.4 has no such condition.

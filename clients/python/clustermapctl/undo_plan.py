@@ -10,7 +10,9 @@ from clustermap import Client, NotFoundError
 from clustermapctl import epochs, output
 from clustermapctl.command_files import flatten_commands
 from clustermapctl.operation import UsageError
-from clustermapctl.record_names import RECORD_KINDS, format_changed_name, format_record_name, select_identity
+from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
+from clustermapctl.record_names import RECORD_KINDS, convert_maintenance, format_changed_name, format_record_name
+from clustermapctl.record_names import select_identity
 
 # The kinds of which a command may write records that it does not name.
 _AFFECTED_KINDS = {
@@ -33,16 +35,14 @@ _IRREVERSIBLE_TYPES = {
     "token.rotate": "the history has no tokens; rotate it again",
     "token.revoke": "the history has no tokens; use `token create`",
 }
-# The command that writes a whole record, and the fields of the item that it takes besides the identity.
-_WRITE_COMMANDS = {
-    "agent": ("agent.add", "public_key rack needs_session_proofs"),
-    "attribute": ("attribute.set", "value"),
-    "blocklist": ("blocklist.add", ""),
-    "client": ("client.grant", "public_keys pools sections"),
-    "daemon": ("daemon.create", "host rack weight device_class public_key"),
-    "flag": ("flag.set", ""),
-    "override": ("override.set", "daemons"),
-    "relay": ("relay.add", "address rack"),
+# The fields of an item that its creation command takes besides the identity.
+_WRITTEN_FIELDS = {
+    "agent": "public_key rack needs_session_proofs",
+    "attribute": "value",
+    "client": "public_keys pools sections",
+    "daemon": "host rack weight device_class public_key",
+    "override": "daemons",
+    "relay": "address rack",
 }
 _CONTAINER_KINDS = ("daemon", "pool")
 # A command that omits one of these fields keeps its value.
@@ -50,10 +50,10 @@ _UNRESTRICTED_VALUES = {"sections": ["topology", "pools", "access"], "rack": ""}
 
 
 class UndoPlan(NamedTuple):
-    """`keys` are those of the records that `commands` restore."""
+    """`changes` are those that `commands` revert."""
 
     commands: list[Any]
-    keys: set[str]
+    changes: list[Any]
 
 
 def parse_commands(result: Any) -> list[Any] | None:
@@ -64,20 +64,49 @@ def parse_commands(result: Any) -> list[Any] | None:
         return None
 
 
+def parse_visible_commands(result: Any) -> list[Any] | None:
+    """As parse_commands(), but for a redacted batch, returns its commands without a secret if `result` has them."""
+    return list(result["unredacted_commands"]) if "unredacted_commands" in result else parse_commands(result)
+
+
 def list_targets(commands: list[Any] | None) -> set[str]:
     """Returns the names of the records that `commands` may write. A bare kind stands for all of its records."""
     if commands is None:
         return set(RECORD_KINDS)
     targets: set[str] = set()
-    for command in commands:
+    for command in map(convert_maintenance, commands):
         if command["type"] in _UNRELATED_TYPES:
             continue
         kind = command["type"].partition(".")[0]
-        if kind == "maintenance":
-            kind, command = "flag", command | {"flag": "noout"}
         targets |= {format_record_name(kind, command)} if kind in RECORD_KINDS else set()
         targets |= _AFFECTED_KINDS.get(command["type"], set())
     return targets
+
+
+def list_renamed_targets(commands: list[Any] | None, later_renames: list[Any]) -> set[str]:
+    """As list_targets(), with the names that the records have after `commands` and `later_renames`."""
+    if commands is None:
+        return list_targets(None)
+    targets: set[str] = set()
+    for command in reversed(commands):
+        targets |= {apply_renames(name, later_renames) for name in list_targets([command])}
+        if is_pool_rename(command):
+            later_renames = [command, *later_renames]
+    return targets
+
+
+def _list_current_targets(client: Client, results: list[Any]) -> dict[int, set[str]]:
+    """Returns the targets of each of `results` by its log index, with the current names of the pools."""
+    commands_by_index = {result["log_index"]: parse_commands(result) for result in results}
+    renames = []
+    if any(has_pool_name(name) for commands in commands_by_index.values() for name in list_targets(commands)):
+        for later in epochs.iterate_results(client, min(commands_by_index)):
+            later_commands = parse_visible_commands(later) if later["status"] == "applied" else None
+            renames += [(later["log_index"], command) for command in later_commands or () if is_pool_rename(command)]
+    return {
+        log_index: list_renamed_targets(commands, [rename for index, rename in renames if index > log_index])
+        for log_index, commands in commands_by_index.items()
+    }
 
 
 def _has_overlap(names: set[str], targets: set[str]) -> bool:
@@ -89,25 +118,38 @@ def may_write_record(result: Any, record_name: str) -> bool:
     return _has_overlap({record_name}, list_targets(parse_commands(result)))
 
 
-def _read_own_changes(client: Client, result: Any, targets: set[str]) -> list[Any]:
+def _select_own_deletions(client: Client, result: Any, other_results: list[Any], deleted_names: set[str]) -> set[str]:
+    """A deletion has no version, so only its name tells which command of the epoch has made it."""
+    targets_by_index, epoch = _list_current_targets(client, [result, *other_results]), result["epoch"]
+    all_targets = set().union(*targets_by_index.values())
+    targets = targets_by_index.pop(result["log_index"])
+    for log_index, other_targets in targets_by_index.items():
+        if _has_overlap(targets, other_targets) or _has_overlap(other_targets, targets):
+            raise UsageError(f"command {log_index} may have changed the same records in epoch {epoch}")
+    kinds = {target.split()[0] for target in targets}
+    for name in sorted(deleted_names):
+        if _has_overlap({name}, kinds) and not _has_overlap({name}, all_targets):
+            raise UsageError(f"it is unknown which command of epoch {epoch} has deleted {name}")
+    return {name for name in deleted_names if _has_overlap({name}, targets)}
+
+
+def _read_own_changes(client: Client, result: Any) -> list[Any]:
     """An epoch has only the net effect of its commands, so no other of them may concern the same records."""
     epoch, log_index = result["epoch"], result["log_index"]
     changes = epochs.read_epochs(client, epoch, epoch)[0]["changes"]
     changes = [change for change in changes if change["kind"] in RECORD_KINDS]
     epochs.add_previous_items(client, changes, epoch - 1, epochs.DEFAULT_LOOKBACK)
-    results = epochs.list_epoch_results(client, epoch, 1)
-    for other in (entry for entry in results if entry["log_index"] != log_index):
-        other_targets = list_targets(parse_commands(other))
-        if _has_overlap(targets, other_targets) or _has_overlap(other_targets, targets):
-            raise UsageError(f"command {other['log_index']} may have changed the same records in epoch {epoch}")
+    deletions = [change for change in changes if change["item"] is None and change.get("previous_item")]
+    deleted_names = set(map(format_changed_name, deletions))
+    if others := [other for other in epochs.list_epoch_results(client, epoch, 1) if other["log_index"] != log_index]:
+        deleted_names = _select_own_deletions(client, result, others, deleted_names)
     if unknown_keys := [change["key"] for change in changes if "previous_item" not in change]:
         raise UsageError(f"the retained history lacks the earlier value of {output.format_names(unknown_keys)}")
-    # An item has the current name of its pool, which the command may not have used, so the name is the last resort.
     return [
         change
         for change in changes
         if (change["item"] or {}).get("version") == log_index
-        or (change["item"] is None and (len(results) == 1 or _has_overlap({format_changed_name(change)}, targets)))
+        or (change["item"] is None and format_changed_name(change) in deleted_names)
     ]
 
 
@@ -141,7 +183,7 @@ def _restore_pool(previous: Any, current: Any) -> Iterator[dict[str, Any]]:
 
 
 def _write_record(kind: str, previous: Any, current: Any) -> Iterator[dict[str, Any]]:
-    command_type, names = _WRITE_COMMANDS[kind]
+    command_type, names = RECORD_KINDS[kind].creation, _WRITTEN_FIELDS.get(kind, "")
     identity = select_identity(kind, previous)
     fields = {name: previous[name] for name in names.split() if previous.get(name) is not None}
     fields = {name: value for name, value in _UNRESTRICTED_VALUES.items() if (current or {}).get(name)} | fields
@@ -240,7 +282,7 @@ def plan_undo(client: Client, log_index: int) -> UndoPlan:
     for command in commands:
         if reason := _IRREVERSIBLE_TYPES.get(command["type"]):
             raise UsageError(f"{command['type']} cannot be undone: {reason}")
-    changes = _read_own_changes(client, result, list_targets(commands))
+    changes = _read_own_changes(client, result)
     changes = sorted((change for change in changes if not epochs.is_unchanged(change)), key=_get_order)
     _check_daemons_restorable(commands, changes)
     _check_fields_restorable(changes)
@@ -254,4 +296,4 @@ def plan_undo(client: Client, log_index: int) -> UndoPlan:
     if not plan:
         raise UsageError(f"command {log_index} changed no record that a command can restore")
     # The other commands use the current names of the pools.
-    return UndoPlan(sorted(plan, key=lambda command: "new_name" in command), {change["key"] for change in changes})
+    return UndoPlan(sorted(plan, key=lambda command: "new_name" in command), changes)

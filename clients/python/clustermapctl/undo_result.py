@@ -1,0 +1,53 @@
+"""Compares the dry run of an undo with the records that it must restore."""
+
+import math
+from typing import Any
+
+from clustermapctl import output
+from clustermapctl.operation import UsageError
+from clustermapctl.pool_renames import is_pool_rename
+from clustermapctl.record_names import format_changed_name, format_record_name
+from clustermapctl.undo_plan import UndoPlan
+
+# Every other field must be restored, also one of a later release. These are the state that the service sets itself,
+# and the names of pools that the record's key already identifies.
+_IGNORED_FIELDS = set(
+    "version up addresses up_from_epoch instance_id serves_by_peering down_since_ms down_reason down_reporters "
+    "recent_down_count mark_in_on_boot full pool scope".split()
+)
+
+
+def _normalize_item(item: Any, new_pool_names: dict[str, str]) -> dict[str, Any]:
+    fields = {name: value for name, value in (item or {}).items() if name not in _IGNORED_FIELDS}
+    grants = {new_pool_names.get(name, name): access for name, access in fields.get("pools", {}).items()}
+    return fields | {"existence": item is not None, "pools": grants, "expires_at_ms": bool(fields.get("expires_at_ms"))}
+
+
+def check_restored_items(plan: UndoPlan, preview: Any) -> None:
+    """Raises UsageError if `preview` shows that a record of `plan` would differ from its earlier item."""
+    items_by_key = {change["key"]: change["item"] for change in preview["changes"]}
+    is_truncated = len(items_by_key) < preview["change_count"]
+    new_pool_names = {command["name"]: command["new_name"] for command in filter(is_pool_rename, plan.commands)}
+    for change in plan.changes:
+        if is_truncated and change["key"] not in items_by_key:
+            continue
+        expected = _normalize_item(change["previous_item"], new_pool_names)
+        actual = _normalize_item(items_by_key.get(change["key"], change["item"]), {})
+        if names := sorted(name for name in expected | actual if expected.get(name) != actual.get(name)):
+            reason = f"no command reverts its {output.format_names(names)}"
+            raise UsageError(f"{format_changed_name(change)} cannot be restored: {reason}")
+
+
+def correct_fence_ttls(plan: UndoPlan, preview: Any) -> None:
+    """`plan` has TTLs by the local clock, and `preview` their expiry by the cluster's. Fences are its first changes."""
+
+    def list_expiry_times(changes: list[Any], field: str) -> dict[str, int]:
+        fences = (change for change in changes if change["kind"] == "blocklist" and change[field])
+        return {format_changed_name(change): change[field]["expires_at_ms"] for change in fences}
+
+    expected_times_ms = list_expiry_times(plan.changes, "previous_item")
+    actual_times_ms = list_expiry_times(preview["changes"], "item")
+    for command in plan.commands:
+        if "ttl_seconds" in command and (name := format_record_name("blocklist", command)) in actual_times_ms:
+            correction_s = math.ceil((expected_times_ms[name] - actual_times_ms[name]) / 1000)
+            command["ttl_seconds"] = max(1, command["ttl_seconds"] + correction_s)
