@@ -25,8 +25,8 @@ If all peers were on one host, that host went down, because the failure reports 
 reports differ: the host has other peers, and neither reports the other. `PeerGraph` now keeps every daemon's peers, also from
 before the fault, and finds the hosts that have lost all links to other racks. Such a host is doubted about one that has not.
 Once they report each other it goes down, after 10 s and even with a single reporter, and stays down while it reports that peer.
-This replaced two tie-breakers. A new leader lacks the links that failed before its election, so it can boot such a rack again,
-and then mark its peer down. With 4,000 daemons and 132,000 PGs, the leader's controller spends 6 ms each second on the peers,
+This replaced two tie-breakers. A new leader [takes the failed links from the failure reports](new-leader-lacked-failed-links.md).
+With 4,000 daemons and 132,000 PGs, the leader's controller spends 6 ms each second on the peers,
 and 8 ms every 250 ms while any daemon is reported.
 
 ## What remains
@@ -34,7 +34,8 @@ and 8 ms every 250 ms while any daemon is reported.
 No rule can decide if A and B are each other's only peers. Whichever uplink fails, exactly the links between A and B fail, and
 the links to the service do not. Every daemon therefore observes the same, and sends the same notices. The controller marks the
 same side down in both runs, and is wrong in one. Marking neither would block all their PGs. The same holds for a single peer
-host without status reports, because nothing then shows that it has other peers.
+host without status reports, because nothing then shows that it has other peers. The map's placement does not show which
+daemons probe each other, so it is the same in a run in which that host is cut off and only that rack probes it.
 
 ## Test
 

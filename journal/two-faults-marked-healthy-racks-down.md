@@ -25,9 +25,16 @@ of two racks that are each other's only peers.
 **What remains.** It was 17 without status reports, and 18 (before, 22) if each daemon's reports were spread over 6 s, because two
 hosts' reports count after 2 s. A link that nobody probes seems to work: with a tenth of those, it was 22 of 5,824 (before, 18).
 
+**Why no rule decides these.** Let two isolated hosts report the healthy daemon D, while the other failed links are reported over 2 s
+later, or are not probed. Until then, the notices equal those of a run in which D hangs and only those two have noticed. There, D is
+promised to go down after 2 s. Without status reports, let two isolated hosts and one other rack report each other. The notices
+equal those of a run in which that rack has lost its uplink and has no other peers. There, the rack is promised to go down, and
+the two hosts to stay up.
+
 **Failed attempts.** Counting a host as connected through its own rack failed where no daemon probes those links. Exempting hosts
 that more racks report left two isolated hosts up.
 
 Doubting reporters also [kept hung daemons up](hung-daemons-stayed-up.md).
 
-**Tests.** `MultipleFaultTest` and `PeerEvidenceTest` in `partition_test.cc`, and `AmbiguousFaultTest`, which is expected to fail.
+**Tests.** `MultipleFaultTest` and `PeerEvidenceTest` in `partition_test.cc`, and the expected failures `AmbiguousFaultTest` and
+`HealthyDaemonStaysUpIfTwoIsolatedHostsReportOnlyIt`.

@@ -150,6 +150,10 @@ class FailureReports::ReportGraph {
     const Rack& destination = *target.rack;
     if (is_cut_off_from(target, reporter) && target.reported_racks.contains(reporter.rack)) return false;
     if (is_cut_off_from(reporter, target) && target.reporting_rack_count < kImmediateRackCount) return true;
+    // No loss of a rack's network explains a report against a healthy daemon of the same rack. It is doubted only if
+    // the reports of its host would leave under 30% of the hosts up.
+    if (reporter.rack == target.rack && 10 * reporter.host_domain->reported_hosts.size() <= 7 * reports_.up_host_count_)
+      return false;
     if (may_be_only_peer(reporter, target)) return true;
     // Failures that are scattered over the racks make each of them report most others.
     const bool is_scattered = destination.suspicion_duration && destination.get_suspicion() == 0;
@@ -263,8 +267,10 @@ class FailureReports::ReportGraph {
         return break_tie(std::pair(source.up_count, source.name) > std::pair(destination.up_count, destination.name));
       }
       // The reports against a rack that is cut off may arrive seconds after its own.
-      if (!target.is_silent && destination.get_suspicion() < kImmediateRackCount && reports_most_racks(source))
+      if (!target.is_silent && !target.is_reported_by_own_rack && destination.get_suspicion() < kImmediateRackCount &&
+          reports_most_racks(source)) {
         return kLongDelay;
+      }
       if (destination.get_suspicion() > 0) return kShortDelay;
     }
     if (reporter.reporting_host_count < required_host_count_) return kShortDelay;
@@ -407,11 +413,23 @@ bool FailureReports::has_uncontradicted_report(DaemonId target_id, ReportGraph& 
   });
 }
 
+bool FailureReports::is_report_mutual(DaemonId target_id) const {
+  return std::ranges::any_of(targets_.at(target_id).reports, [&](const auto& item) {
+    const auto reporter = targets_.find(item.first);
+    return reporter != targets_.end() && reporter->second.reports.contains(target_id);
+  });
+}
+
 // No delay can tell a late report of the other side from a missing one, but a daemon that has died is also silent.
 bool FailureReports::needs_confirmation(DaemonId target_id, ReportGraph& graph, ServiceTime now) const {
   const ReportGraph::Daemon& target = graph.get_daemon(target_id);
   if (target.reporting_host_count < graph.get_required_host_count() || target.is_silent) return false;
   if (presumed_silent_ids_.contains(target_id) || has_uncontradicted_report(target_id, graph, now)) return false;
+  // Only status reports show whether the target is the only peer of that rack.
+  if (now < status_arrival_time_ && target.sole_reporting_rack != nullptr &&
+      target.record->fullness() != fb::Fullness::Unreported && is_report_mutual(target_id)) {
+    return true;
+  }
   return std::ranges::all_of(targets_.at(target_id).reports, [&](const auto& item) {
     const auto& [reporter_id, report] = item;
     return report.is_distrusted(now) || graph.is_report_doubtful(graph.get_daemon(reporter_id), target);

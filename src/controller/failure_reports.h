@@ -30,6 +30,8 @@ class FailureReports {
   static constexpr ServiceTime kResumptionDelay{60'000};
   // A daemon that is cut off is reported within this time of its own reports. It exceeds a heartbeat timeout of 60 s.
   static constexpr ServiceTime kContradictionTimeout{70'000};
+  // A new leader has every daemon's status report within this time.
+  static constexpr ServiceTime kStatusArrivalDelay{6000};
 
   static constexpr size_t kMaxReportsPerTarget = 256;
 
@@ -44,7 +46,8 @@ class FailureReports {
   void add_status_report(DaemonId id, const pb::DaemonNotice::StatusReport& report, ServiceTime now) {
     peers_.add_status_report(id, report, now);
   }
-  void clear_reports() {
+  void clear_reports(ServiceTime now) {
+    status_arrival_time_ = now + kStatusArrivalDelay;
     targets_.clear();
     silent_ids_.clear();
     presumed_silent_ids_.clear();
@@ -107,6 +110,8 @@ class FailureReports {
   void update_connectivity(ServiceTime now);
   std::optional<ServiceTime> find_verification_delay(DaemonId target_id, ReportGraph& graph) const;
   bool has_uncontradicted_report(DaemonId target_id, ReportGraph& graph, ServiceTime now) const;
+  // The target reports one of its reporters.
+  bool is_report_mutual(DaemonId target_id) const;
   bool needs_confirmation(DaemonId target_id, ReportGraph& graph, ServiceTime now) const;
   void find_isolated_daemons(ReportGraph& graph);
 
@@ -115,6 +120,7 @@ class FailureReports {
   ServiceTime max_doubt_duration_;
   PeerGraph peers_;
   ServiceTime next_connectivity_time_{};
+  ServiceTime status_arrival_time_{};
   std::map<DaemonId, Target> targets_;
   std::map<std::string, UpCounts, std::less<>> rack_up_counts_;
   size_t up_host_count_ = 0;

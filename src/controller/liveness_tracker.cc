@@ -106,14 +106,13 @@ void LivenessTracker::add_boot_request(const fb::Daemon& sender, const pb::Daemo
                                        ServiceTime now) {
   DaemonTimers& timers = get_timers(sender, now);
   if (entry.notice().has_boot()) timers.last_boot_request_time = now;
-  if (!sender.up() && to_view(sender.instance_id()) != entry.instance_id()) timers.hang_detector = {};
   const auto previous = boot_requests_.find(sender.id());
   const ServiceTime first_time = previous == boot_requests_.end() ? now : previous->second.first_time;
   boot_requests_[sender.id()] = {entry, now, first_time};
 }
 
 void LivenessTracker::clear_notices(ServiceTime now) {
-  reports_.clear_reports();
+  reports_.clear_reports(now);
   evidence_.clear();
   due_failures_.clear();
   boot_requests_.clear();
@@ -421,12 +420,14 @@ bool LivenessTracker::is_flag_set(std::string_view flag, const fb::Daemon& daemo
 
 LivenessTracker::DaemonTimers& LivenessTracker::get_timers(const fb::Daemon& daemon, ServiceTime now) {
   DaemonTimers restarted{daemon.up_from_epoch(), daemon.up(), now, now, now};
+  restarted.instance_hash = absl::HashOf(to_view(daemon.instance_id()));
   DaemonTimers& timers = timers_.try_emplace(daemon.id(), restarted).first->second;
   const bool is_same_boot = timers.up_from_epoch == daemon.up_from_epoch();
   if (is_same_boot && timers.is_up == daemon.up()) return timers;
   restarted.was_reported = is_same_boot && timers.was_reported;
   restarted.answers_beacon_requests = timers.answers_beacon_requests;
-  restarted.hang_detector = timers.hang_detector;  // The library boots a hung application again.
+  // The library boots a hung application again.
+  if (restarted.instance_hash == timers.instance_hash) restarted.hang_detector = timers.hang_detector;
   restarted.last_notice_time = restarted.last_boot_request_time = timers.last_boot_request_time;
   reports_.set_silent(daemon.id(), false);
   return timers = restarted;

@@ -84,6 +84,7 @@ class LivenessTracker {
     // Unlike `last_beacon`, only a received notice sets these.
     ServiceTime last_notice_time{};  // Of this boot, its request included.
     ServiceTime last_boot_request_time{};
+    size_t instance_hash = 0;
     HangDetector hang_detector{};
     uint64_t failure_report_sequence = 0;  // The highest that the daemon has sent.
     ServiceTime last_late_notice_time{};   // Its arrival.

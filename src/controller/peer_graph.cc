@@ -54,11 +54,19 @@ void PeerGraph::set_up_daemons(const std::vector<const fb::Daemon*>& up_daemons,
 
 std::vector<PeerGraph::Host> PeerGraph::classify_links(const std::vector<FailedLink>& failed_links) const {
   absl::flat_hash_set<std::pair<size_t, DaemonId>> reports;  // The reporter's host index and the target.
+  std::vector<Host> hosts(rack_indexes_.size());
   for (const auto& [reporter_id, target_id] : failed_links) {
     const auto reporter = host_indexes_.find(reporter_id);
-    if (reporter != host_indexes_.end()) reports.emplace(reporter->second, target_id);
+    const auto target = host_indexes_.find(target_id);
+    if (reporter == host_indexes_.end() || target == host_indexes_.end() ||
+        rack_indexes_[reporter->second] == rack_indexes_[target->second]) {
+      continue;
+    }
+    reports.emplace(reporter->second, target_id);
+    // No status report names a link that failed before this leader's election.
+    hosts[reporter->second].has_failed_link |= pgs_.contains(reporter_id);
+    hosts[target->second].has_failed_link |= pgs_.contains(target_id);
   }
-  std::vector<Host> hosts(rack_indexes_.size());
   for (const auto& [primary_id, pgs] : pgs_) {
     const auto primary = host_indexes_.find(primary_id);
     if (primary == host_indexes_.end()) continue;

@@ -231,7 +231,8 @@ TEST_P(HungHalfTest, DaemonsGoDownTwoSecondsAfterTheirReports) { expect_only_fai
 INSTANTIATE_TEST_SUITE_P(
     Shapes, HungHalfTest,
     testing::Values(Partition{"TwoHostsOfFour", 1, 4, 2, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 4},
-                    Partition{"FourHostsOfEight", 1, 8, 1, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 4}));
+                    Partition{"FourHostsOfEight", 1, 8, 1, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 4},
+                    Partition{"FiveHostsOfEight", 1, 8, 1, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 5}));
 
 using DoubtedReporterTest = MultipleFaultTest;
 
@@ -246,12 +247,11 @@ TEST_P(DoubtedReporterTest, HungDaemonsGoDownWithinThirtySeconds) {
   EXPECT_NONFATAL_FAILURE(expect_only_failed_daemons_down(), "expected_counts");
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Shapes, DoubtedReporterTest,
-    testing::Values(Partition{"HungHostsWithOnePeerRack", 2, 2, 1, 0, 0, 0s, false, false, 1, UINT32_MAX, false, false,
-                              2},
-                    Partition{"OneRackOfTwo", 2, 3, 2, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 6},
-                    Partition{"FiveHostsOfEight", 1, 8, 1, 0, 0, 0s, false, false, 0, UINT32_MAX, false, true, 5}));
+INSTANTIATE_TEST_SUITE_P(Shapes, DoubtedReporterTest,
+                         testing::Values(Partition{"HungHostsWithOnePeerRack", 2, 2, 1, 0, 0, 0s, false, false, 1,
+                                                   UINT32_MAX, false, false, 2},
+                                         Partition{"OneRackOfTwo", 2, 3, 2, 0, 0, 0s, false, false, 0, UINT32_MAX,
+                                                   false, true, 6}));
 
 using HungMajorityTest = MultipleFaultTest;
 
@@ -277,6 +277,21 @@ TEST_P(UnreportedIsolatedHostsTest, HealthySideStaysUp) {
 
 INSTANTIATE_TEST_SUITE_P(Shapes, UnreportedIsolatedHostsTest,
                          testing::Values(Partition{"RackWithTwoPeerRacks", 7, 5, 1, 5, 0, 0s, false, false, 0, 3}));
+
+using UnreportedRackTest = PartitionTest;
+
+// Expected failure: these notices equal those of a hang of all other racks, which must go down.
+TEST_P(UnreportedRackTest, HealthyRacksStayUpAlthoughTheyNeverReportTheIsolatedOne) {
+  std::erase_if(cut_links, [this](const auto& link) { return !is_isolated(std::get<0>(link)); });
+  run_for(shape.rack_count == 2 ? 69s : 1199s);
+  ASSERT_THAT(down_counts, testing::IsEmpty());
+  run_for(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(down_counts, testing::IsEmpty()), "down_counts");
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, UnreportedRackTest,
+                         testing::Values(Partition{"OneRackOfTwo", 2, 3, 2, 3, 0, 0s},
+                                         Partition{"OneRackOfThree", 3, 2, 1, 2, 0, 0s}));
 
 using AmbiguousFaultTest = MultipleFaultTest;
 
@@ -322,10 +337,16 @@ class PeerEvidenceTest : public TrackerTest {
     }
   }
 
-  void send_notices(DaemonId id) {
+  pb::DaemonNoticeBatch::Entry make_entry(DaemonId id) const {
     pb::DaemonNoticeBatch::Entry entry;
     entry.set_daemon_id(id);
+    entry.set_instance_id(daemons[id].instance_id);
     entry.set_answers_beacon_requests(true);
+    return entry;
+  }
+
+  void send_notices(DaemonId id) {
+    auto entry = make_entry(id);
     pb::DaemonNotice::StatusReport status;
     for (const auto& [own_id, peer_id] : links) {
       if (own_id != id) continue;
@@ -333,6 +354,7 @@ class PeerEvidenceTest : public TrackerTest {
       pg.set_pg(peer_id);
       if (reported_links.contains({id, peer_id})) {
         entry.mutable_notice()->mutable_failure_report()->set_target_id(peer_id);
+        entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(daemons[peer_id].up_from_epoch);
         tracker.add_notice(entry, now);
       } else {
         pg.set_state(active_state);
@@ -356,9 +378,7 @@ class PeerEvidenceTest : public TrackerTest {
         store_daemon(id, false);
       }
       for (const DaemonId id : tracker.take_beacon_requests(now)) {
-        pb::DaemonNoticeBatch::Entry entry;
-        entry.set_daemon_id(id);
-        entry.set_answers_beacon_requests(true);
+        auto entry = make_entry(id);
         entry.mutable_notice()->set_beacon(true);
         tracker.add_notice(entry, now);
       }
@@ -439,6 +459,59 @@ TEST_F(PeerEvidenceTest, TwoIsolatedHostsThatReportFirstGoDown) {
   EXPECT_EQ(run_for(60s), Ids());
   start_reports({6, 7, 8}, {0, 3});
   EXPECT_EQ(run_for(100s), (Ids{0, 3}));
+}
+
+TEST_F(PeerEvidenceTest, NewLeaderMarksAnIsolatedRackWithAllPeersOnOneHostDown) {
+  create_racks({3, 1, 2});
+  add_peers({0, 1, 2, 4, 5}, {3});
+  start_reports({0, 1, 2}, {3});
+  start_reports({3}, {0, 1, 2});
+  EXPECT_EQ(run_for(100s), (Ids{0, 1, 2}));
+}
+
+TEST_F(PeerEvidenceTest, NewLeaderAwaitsTheStatusReportsBeforeItDecidesBetweenTwoRacks) {
+  create_racks({3, 1, 2});
+  add_peers({0, 1, 2, 4, 5}, {3});
+  tracker.clear_notices(now = 100s);
+  start_reports({0, 1, 2}, {3});
+  start_reports({3}, {0, 1, 2});
+  hung_ids = {0, 1, 2, 3, 4, 5};
+  run_for(5s);
+  hung_ids.clear();
+  EXPECT_EQ(run_for(100s), (Ids{0, 1, 2}));
+}
+
+TEST_F(PeerEvidenceTest, RestartedDaemonDoesNotInheritTheStatusIntervalOfItsPredecessor) {
+  create_racks({3, 3});
+  add_peers({0, 1, 2}, {3, 4, 5});
+  run_for(12s);
+  hung_ids = {3, 4, 5};
+  for (const DaemonId id : hung_ids) {
+    daemons[id].instance_id = "successor";
+    ++daemons[id].up_from_epoch;
+    store_daemon(id, true);
+  }
+  start_reports({0, 1, 2}, hung_ids);
+  EXPECT_EQ(run_for(10s), Ids());
+  EXPECT_EQ(run_for(2s), hung_ids);
+}
+
+TEST_F(PeerEvidenceTest, DaemonThatItsOwnRackReportsGoesDownAfterTwoSeconds) {
+  create_racks({1, 2, 1});
+  add_peers({2, 3}, {0, 1, 2, 3});
+  run_for(2s);
+  start_reports({2, 3}, {0, 1});
+  EXPECT_THAT(run_for(2250ms), testing::Contains(1));
+}
+
+// Expected failure: if the other links are reported later or are not probed, these notices equal those of a hang of
+// daemon 6.
+TEST_F(PeerEvidenceTest, HealthyDaemonStaysUpIfTwoIsolatedHostsReportOnlyIt) {
+  create_racks({3, 3, 3});
+  add_peers({0, 1, 2, 3, 4, 5}, {6, 7, 8});
+  run_for(2s);
+  start_reports({0, 3}, {6});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_for(3s), Ids()), "{ 6 }");
 }
 
 using UnknownPeersTest = MultipleFaultTest;
