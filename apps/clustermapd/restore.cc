@@ -137,6 +137,9 @@ class RestorePlan {
     history_.counters = replica::compute_first_counters(observations_, history_.time_ms);
     choose_members();
     keep_later_restrictions();
+    // A finalization by the restore has no command of its own.
+    if (records_.find_record(kCheckpointStartKey) == "0")
+      write_record(kCheckpointStartKey, std::to_string(uint64_t{history_.counters.command_index}));
     register_owners();
     pause_cluster();
     replace_members();

@@ -9,6 +9,8 @@ namespace clustermap::replica {
 
 void OrderConditions::track_command(const pb::Command& command, uint64_t command_index) {
   if (!untracked_index_) return;
+  // From a finalization on, the caller must use the module's conditions.
+  if (command.kind() == pb::Command::ACTIVATE_MODULE) untracked_index_ = command_index;
   if (command.kind() == pb::Command::REPAIR) last_dependency_index_ = command_index;
   if (command.kind() != pb::Command::MAP) return;
   if (may_change_dependencies(command.body())) last_dependency_index_ = command_index;

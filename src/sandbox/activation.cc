@@ -17,6 +17,8 @@ using Outcome = pb::InvocationResult;
 
 // A result takes steps until their writes have this size.
 constexpr size_t kResultBytes = 2 << 20;
+// The modules with this record format or a later one keep the checkpoints of `import`.
+constexpr uint32_t kCheckpointRecordFormat = 4;
 
 // Runs steps of modules on an overlay of the records, until one fails.
 class StepRunner {
@@ -187,6 +189,11 @@ Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records,
     writes.entries[std::string(kPreviousCodeKey)].value.reset();
   } else if (has_budget && !is_active) {
     writes.entries[std::string(kPreviousCodeKey)].value = records.find_record(kModuleCodeKey);
+  }
+  if (module.get_record_format() < kCheckpointRecordFormat) {
+    if (records.find_record(kCheckpointStartKey)) writes.entries[std::string(kCheckpointStartKey)].value.reset();
+  } else if (state.source_format() < kCheckpointRecordFormat) {
+    writes.entries[std::string(kCheckpointStartKey)].value = std::to_string(invocation.command_index());
   }
   if (has_budget) {
     writes.entries[std::string(kMapBudgetKey)].value =

@@ -1,5 +1,6 @@
 """Untyped requests to a cluster. `Client` adds a typed method for each route."""
 
+import copy
 import json
 import os
 import re
@@ -75,6 +76,13 @@ class Transport:
         gateways = [Gateway(address, self._trust, self._token, self.config.cluster_id) for address in self._addresses]
         self._members = MemberChoice(gateways)
         self._process_id = os.getpid()
+
+    def copy_for_members(self, members: Sequence[str]) -> Self:
+        """Returns a client with the same token and settings, and its own connections to `members` (peer addresses)."""
+        client = copy.copy(self)
+        client._addresses = [parse_address(member) for member in members]
+        client._connect_process()
+        return client
 
     def __enter__(self) -> Self:
         return self

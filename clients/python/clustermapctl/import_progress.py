@@ -84,27 +84,41 @@ class ImportProgress:
         return result
 
     def _submit_with_condition(self, command: Any, request_id: str, end_index: int) -> Any:
-        if self._has_checkpoints:
-            with contextlib.suppress(CheckpointUnsupportedError):
-                return self._checkpoint.submit_batch(command, request_id, end_index)
-            self._has_checkpoints = False
-            self._checked_index = self._read_last_log_index() if self._log.is_new else 0
-            self._read_other_batches(self._checked_index)
         import_number = zlib.crc32(encode_body(self._log.import_id))
         while True:
+            if not (self._has_checkpoints and self._checkpoint.applied_count):
+                self._check_finalization()
+            if self._has_checkpoints:
+                with contextlib.suppress(CheckpointUnsupportedError):
+                    return self._checkpoint.submit_batch(command, request_id, end_index)
+                self._has_checkpoints = False
+                if self._log.is_new:
+                    self._checked_index = self._read_last_log_index()
+                self._read_other_batches()
             with contextlib.suppress(OrderConflictError):
                 result = submit_unless_conflict(
                     self._client, command, request_id, self._checked_index, import_number=import_number
                 )
                 self._checked_index = result["log_index"]
                 return result
-            self._read_other_batches(self._checked_index)
+            self._read_other_batches()
 
-    def _read_other_batches(self, checked_index: int) -> None:
-        """Raises CheckpointChangedError if the audit trail has an unknown batch after `checked_index`."""
+    def _check_finalization(self) -> None:
+        """Only the audit trail has the batches that precede the finalization of an upgrade from release 0.4."""
+        upgrade = self._client.read_json("/v1/upgrade", {"consistency": "linearizable"})
+        start_index = upgrade.get("checkpoint_start_index")
+        self._has_checkpoints |= start_index is not None
+        # A pending upgrade may be finalized before the next batch arrives.
+        if self._has_checkpoints and not self._log.is_new and (start_index or upgrade["pending"]):
+            self._read_other_batches(start_index)
+
+    def _read_other_batches(self, last_index: int | None = None) -> None:
+        """Raises CheckpointChangedError if the audit trail has an unknown batch up to `last_index`, or its end."""
         indexes_by_prefix = self._log.indexes_by_prefix
         known_count = len(indexes_by_prefix)
-        for result in iterate_results(self._client, checked_index + 1):
+        for result in iterate_results(self._client, self._checked_index + 1):
+            if last_index is not None and result["log_index"] > last_index:
+                break
             self._checked_index = result["log_index"]
             if result["status"] == "applied" and result["request_id"].startswith("import-"):
                 indexes_by_prefix.setdefault(result["request_id"].rpartition("-")[0], result["log_index"])

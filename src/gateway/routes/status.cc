@@ -159,6 +159,8 @@ void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
        {"can_finalize", is_offered_by_all && services.offered_module != active_module && outdated_relays.empty()},
        {"outdated_relays", outdated_relays},
        {"members", describe_members(status)}});
+  if (const auto index = services.replica.get_state().records.find_record(kCheckpointStartKey))
+    body["checkpoint_start_index"] = Json::parse(*index, nullptr, false);
   exchange->send_response(make_json_response(body));
 }
 
