@@ -28,6 +28,6 @@ imports, and one rejected command for each resumption.
 **Before the finalization.** The module of release 0.4 refuses the field. The tool then finds other principals' batches in the
 audit trail, which a resumed import reads completely, and the leader refuses a batch if another of its import follows the index
 that the run has read. A checkpoint in an attribute was rejected: an orchestrator cannot write one, and a scope has only 256.
-As for [`undo`](undo-was-inexact.md), a leader or a gateway of 0.4 still admits a delayed batch.
+As for [`undo`](undo-was-inexact.md), a cluster without an upgraded voter still admits a delayed batch.
 
-**Tests.** `test_import_resumption.py`, and `test_previous_release_known_issues.py`, where a leader of 0.4 is an expected failure.
+**Tests.** `test_import_resumption.py`, and `test_previous_release_known_issues.py`, where a cluster of only 0.4 is an expected failure.

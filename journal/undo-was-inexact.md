@@ -17,9 +17,11 @@
 **Before the finalization.** The module of release 0.4 has no `if_changes_hash`, and its `if_version` cannot assert the
 absence of an unknown attribute. The tool therefore sends the last log index that it has checked, and the leader refuses the
 command if a later one may have changed a dependency (`order_conditions.h`). The tool then repeats its checks. A leader or a
-gateway of 0.4 has no such check, and only they order the command, so no later release can add one.
+gateway of 0.4 has no such check. The tool therefore turns to an upgraded voter, even with `--member`. That member forwards no such
+command to a leader of another release, and submits a leader transfer to itself instead. If no upgraded voter is reachable, only
+code of 0.4 orders the command, so no later release can add a check.
 
-**Cost.** One more dry run, and two reads of the pools. Before the finalization, `undo` fails after 30 s of conflicts. From
+**Cost.** A change of leader during the upgrade. One more dry run, and two reads of the pools. Before the finalization, `undo` fails after 30 s of conflicts. From
 the first such command on, that leader makes eleven substring searches in each command.
 
-**Tests.** `test_undo_exactness.py`, and `test_previous_release_known_issues.py`, where a leader of 0.4 is an expected failure.
+**Tests.** `test_undo_exactness.py`, and `test_previous_release_known_issues.py`, where a cluster of only 0.4 is an expected failure.

@@ -8,8 +8,8 @@ retry of a revocation with 200, although no file had it.
 **Cause.** Any `\u00` or `token.r` counted as a revocation, for every command of that submission. A gateway that cannot
 submit a retry looks up the result itself.
 
-**Fix.** The patterns are narrower, and only the answers of matching commands become `unknown`. Answering `unknown` to a retry
-without quorum is reverted, because a retry must get its recorded result on any member.
+**Fix.** The patterns are narrower, and only the answers of matching commands become `unknown`. A retry without quorum
+gets `unknown` only [if the member does not know of the recording](revocation-acknowledged-before-recording.md).
 
 **Cost.** A command that was submitted together with a revocation is still answered with it.
 

@@ -98,7 +98,14 @@ void Forwarder::send_submissions(MemberId leader_id, Duration last_leader_time) 
     if (const auto error = find_reason_to_fail(submission, leader_id, last_leader_time)) {
       fail_submission(position, *error);
     } else if (leader_id != 0 && is_due && (!submission.is_in_flight || is_repeatable(forward))) {
-      send_attempt(position, leader_id);
+      // A leader of release 0.4 would ignore the condition.
+      if (std::ranges::any_of(forward.submit().commands(), &pb::Command::has_order_condition) &&
+          context_.members.get_status(leader_id).offered_module() !=
+              context_.members.get_status(context_.member_id).offered_module()) {
+        request_leadership(position->second);
+      } else {
+        send_attempt(position, leader_id);
+      }
     }
   }
   last_visited_attempt_ = last_attempt_;
@@ -138,6 +145,21 @@ void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id)
   forward.set_attempt(last_attempt_);
   forward.set_waited_ms(static_cast<uint32_t>((context_.now - submission.start_time) / milliseconds(1)));
   sender_(leader_id, submission.message);
+}
+
+void Forwarder::request_leadership(Submission& submission) {
+  submission.decline_reason = make_error(
+      ErrorCode::kUnavailable,
+      fmt::format("the leader runs another release, and has not transferred to member {} yet", context_.member_id));
+  if (context_.now < next_leadership_request_time_) return;
+  next_leadership_request_time_ = context_.now + kUnansweredRetryInterval;
+  pb::ReplicaRequest::Submit submit;
+  pb::Command& command = *submit.add_commands();
+  command.set_kind(pb::Command::TRANSFER_LEADER);
+  command.set_principal(std::string(kLocalPrincipal));
+  command.set_member_id(context_.member_id);
+  command.set_description(fmt::format(R"({{"type":"leader.transfer","member_id":{}}})", context_.member_id));
+  add_submission(std::move(submit), [](const pb::ReplicaEvent::SubmitReply&) {});
 }
 
 void Forwarder::deliver_replies() {

@@ -11,6 +11,8 @@ namespace {
 
 // This row exists while the stored state is at least as new as every epoch that this member has served.
 constexpr const char* kCaughtUpKey = "caught_up";
+// Absent from a store of release 0.4 or of a restore, all of whose results count as acknowledged.
+constexpr const char* kMajorityRecordedIndexKey = "majority_recorded_index";
 // No row has this key. Its deletion gives an fsync something to write.
 constexpr const char* kDiskProbeKey = "disk_probe";
 constexpr Duration kDiskProbeInterval = std::chrono::milliseconds(500);
@@ -62,6 +64,8 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
       ballot_(core_->get_ballot()),
       elected_ballot_(ballot_) {
   store_.get_history().set_page_time_limit(options_.settings.page_time_limit);
+  const auto row = database.find_row(store::Table::kState, kMajorityRecordedIndexKey);
+  majority_recorded_index_ = row ? store::decode_number(*row) : store_.get_state().installed_command_index();
 }
 
 std::unique_ptr<paxos::Core> Node::start_core() {
@@ -529,6 +533,13 @@ pb::EncodedEpochsEvent::Epochs read_epoch_page(const store::History& history, co
                               : history.read_epochs(first_epoch, limit, sections);
   page.set_newest_epoch(newest_epoch);
   return page;
+}
+
+void Node::set_majority_recorded_index(CommandIndex command_index) {
+  majority_recorded_index_ = command_index;
+  if (storage_failure_) return;
+  buffer_.put_row(store::Table::kState, kMajorityRecordedIndexKey, store::encode_number(command_index));
+  buffer_.request_sync(store::Sync::kImmediate);
 }
 
 void Node::set_oldest_needed_epoch(EpochNumber epoch) {

@@ -88,6 +88,9 @@ class Node {
   void prefer_history(paxos::Ballot min_ballot) { core_->prefer_history(min_ballot); }
   // See store::Retention. It expires unless it is repeated.
   void set_oldest_needed_epoch(EpochNumber epoch);
+  // A majority is known to have the commands up to this index in tokens.bin and revocations.bin. The store keeps it.
+  CommandIndex get_majority_recorded_index() const { return majority_recorded_index_; }
+  void set_majority_recorded_index(CommandIndex command_index);
   const store::StateStore& get_store() const { return store_; }
   const paxos::Core& get_core() const { return *core_; }
   const SnapshotExchange& get_snapshot_exchange() const { return snapshots_; }
@@ -180,6 +183,7 @@ class Node {
   Duration report_time_{};  // When no result was last left to report.
   Duration mismatch_time_ = paxos::kDistantPast;
 
+  CommandIndex majority_recorded_index_ = 0;
   bool announced_quorum_ = false;
   Duration next_status_time_{};
   Duration next_trim_time_{};

@@ -42,6 +42,13 @@ def cluster(create_cluster):
     return cluster
 
 
+def wait_for_voters(member):
+    def is_voter(item):
+        return item["reachable"] and item["offered_module"] and item["state"] in ("leader", "follower")
+
+    wait_until(lambda: all(map(is_voter, member.get_status()["members"])), "the status of every voter")
+
+
 def parametrize_finalization(reason):
     return pytest.mark.parametrize("is_finalized", [True, pytest.param(False, marks=mark_known_issue(reason))])
 
@@ -51,16 +58,20 @@ def parametrize_finalization(reason):
         "finalized",
         "pending",
         "new_leader",
-        pytest.param("old_leader", marks=mark_known_issue("a leader of release 0.4 ignores `order_condition`")),
+        "old_leader",
+        "old_gateway_and_leader",
+        pytest.param("old", marks=mark_known_issue("no member of release 0.4 can check `order_condition`")),
     ]
 )
 def upgrading_cluster(request, create_cluster):
-    """Its first member runs this build. With `new_leader` and `old_leader`, the others run release 0.4."""
+    """Its first member answers. At most one member runs this build, and the others run release 0.4."""
     is_mixed = request.param.endswith("_leader")
     cluster = create_cluster(OLD_PROGRAM, member_count=3 if is_mixed else 1)
-    replace_program(cluster.members[0], "clustermapd")
+    if request.param != "old":
+        replace_program(cluster.members[request.param == "old_gateway_and_leader"], "clustermapd")
     if is_mixed:
         transfer_leadership(cluster.members[request.param == "old_leader"])
+        wait_for_voters(cluster.members[0])
     elif request.param == "finalized":
         switch_module(cluster.members[0])
     return cluster
@@ -128,9 +139,7 @@ def test_delayed_batch_of_an_import_overwrites_no_later_value(upgrading_cluster,
     check_promise(list_values(ctl, "key") == ["later"] * 2, "the batch was applied twice")
 
 
-@pytest.mark.parametrize(
-    "is_finalized", [False, pytest.param(True, marks=mark_known_issue("the first run has left no checkpoint"))]
-)
+@pytest.mark.parametrize("is_finalized", [False, True])
 def test_import_on_another_machine_with_another_token_repeats_no_batch(cluster, tmp_path, is_finalized):
     ctl = Clustermapctl(cluster)
     path = write_commands(tmp_path, [*make_attributes("key", 2), UNSAFE_COMMAND])
@@ -142,6 +151,27 @@ def test_import_on_another_machine_with_another_token_repeats_no_batch(cluster, 
     result = ctl.get_json(f"{command} --force", env={"XDG_STATE_HOME": str(tmp_path)})
     check_promise(list_values(ctl, "key") == ["later"] * 2, "the batch was applied twice")
     assert result["resumed_count"] == 2
+
+
+def test_import_that_continues_across_a_finalization_leaves_a_checkpoint(cluster, tmp_path, monkeypatch):
+    ctl = Clustermapctl(cluster)
+    command = f"import {write_commands(tmp_path, make_attributes('key', 2))} --request-id continued --batch-size 1"
+    send_write = Client.send_write
+    pending_members = [cluster.members[0]]
+
+    def send_after_finalization(client, method, path, body=None, request_id=None):
+        if "key/1" in str(body) and pending_members:
+            switch_module(pending_members.pop())
+        return send_write(client, method, path, body, request_id)
+
+    with monkeypatch.context() as patch:
+        patch.setenv("CLUSTERMAP_TOKEN", create_token(cluster, "first", "operator"))
+        patch.setenv("XDG_STATE_HOME", str(tmp_path))
+        patch.setattr(Client, "send_write", send_after_finalization)
+        bulk_import.import_file(parse_for_first_member(cluster, patch, command))
+    overwrite_attributes(ctl, "key", 2)
+    assert ctl.get_json(command)["resumed_count"] == 2
+    assert list_values(ctl, "key") == ["later"] * 2
 
 
 def test_unrelated_import_does_not_turn_a_new_import_into_a_resumed_one(cluster, tmp_path, monkeypatch):
@@ -214,22 +244,22 @@ def test_revocation_waits_for_the_periodic_write_of_members_of_release_0_4(creat
     assert time.monotonic() - start_time > OLD_RECORDING_INTERVAL_S
 
 
-@mark_known_issue("a member of release 0.4 does not report a failed write of tokens.bin")
-def test_revocation_is_acknowledged_only_after_a_mixed_majority_has_recorded_it(create_cluster):
+@pytest.mark.parametrize(
+    "upgraded_count", [2, pytest.param(1, marks=mark_known_issue("release 0.4 reports no failed write of tokens.bin"))]
+)
+def test_revocation_is_acknowledged_only_after_a_mixed_majority_has_recorded_it(create_cluster, upgraded_count):
     cluster = create_cluster(OLD_PROGRAM, member_count=3)
-    new_member, *old_members = cluster.members
-    replace_program(new_member, "clustermapd")
+    new_member, *other_members = cluster.members
+    for member in cluster.members[:upgraded_count]:
+        replace_program(member, "clustermapd")
     create_token(cluster, "leaked", "admin")
-    for member in old_members:
+    for member in other_members:
         file = member.directory / "tokens.bin"
         wait_until(lambda: file.exists() and b"leaked" in file.read_bytes(), "the recorded token")
         # A directory at this path makes each write of the file fail.
         file.unlink()
         file.mkdir()
-    wait_until(
-        lambda: all(item["reachable"] and item["offered_module"] for item in new_member.get_status()["members"]),
-        "the offered module of every member",
-    )
+    wait_for_voters(new_member)
     status = new_member.send_command({"type": "token.revoke", "name": "leaked"}).status
     check_promise(status != 200, "the revocation is acknowledged, and only one tokens.bin of three has it")
     assert status == 504

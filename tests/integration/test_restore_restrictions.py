@@ -5,7 +5,6 @@ import shutil
 from harness import wait_until
 from harness.agents import create_key_file
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
 from test_restore import list_items, restore_cluster, run_backup_command, save_backup
 
@@ -173,6 +172,12 @@ def test_command_that_revokes_nothing_does_not_wait_for_the_token_file(create_cl
         assert cluster.members[0].send_command(command).status == 200
 
 
+def restart_without_quorum(member):
+    member.terminate()
+    member.start()
+    wait_until(lambda: member.get("/v1/commands/revocation").status == 200, "the recorded result")
+
+
 def test_member_without_quorum_answers_the_retry_of_a_revocation(create_cluster):
     cluster = create_cluster(member_count=3)
     member = cluster.members[0]
@@ -183,9 +188,10 @@ def test_member_without_quorum_answers_the_retry_of_a_revocation(create_cluster)
     cluster.kill_nodes(cluster.members[1:])
     wait_until(lambda: member.get("/v1/flags").json["stale"], "the loss of quorum")
     assert member.send_command(revocation, request_id="revocation").json == result
+    restart_without_quorum(member)
+    assert member.send_command(revocation, request_id="revocation").json == result
 
 
-@mark_known_issue("a member without quorum cannot ask its peers, and must return the recorded result")
 def test_member_without_quorum_does_not_acknowledge_the_retry_of_an_unrecorded_revocation(create_cluster):
     cluster = create_cluster(member_count=3)
     member = cluster.members[0]
@@ -197,5 +203,6 @@ def test_member_without_quorum_does_not_acknowledge_the_retry_of_an_unrecorded_r
     wait_until(lambda: member.get("/v1/commands/revocation").status == 200, "the recorded result")
     cluster.kill_nodes(cluster.members[1:])
     wait_until(lambda: member.get("/v1/flags").json["stale"], "the loss of quorum")
-    status = member.send_command(revocation, request_id="revocation").status
-    check_promise(status in (503, 504), f"the retry got {status}, although only one tokens.bin has the revocation")
+    assert member.send_command(revocation, request_id="revocation").status == 504
+    restart_without_quorum(member)
+    assert member.send_command(revocation, request_id="revocation").status == 504

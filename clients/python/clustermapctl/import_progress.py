@@ -87,7 +87,8 @@ class ImportProgress:
         import_number = zlib.crc32(encode_body(self._log.import_id))
         while True:
             if not (self._has_checkpoints and self._checkpoint.applied_count):
-                self._check_finalization()
+                with contextlib.suppress(NotFoundError):
+                    self._check_finalization()
             if self._has_checkpoints:
                 with contextlib.suppress(CheckpointUnsupportedError):
                     return self._checkpoint.submit_batch(command, request_id, end_index)

@@ -57,7 +57,11 @@ void RevocationGate::delay_reply(const SubmitHandler& on_reply, bool is_own_remo
 }
 
 bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessage& message) {
-  if (message.has_status() && !is_idle()) status_times_[sender_id] = net::Clock::now();
+  if (message.has_status() && !delayed_replies_.empty()) status_times_[sender_id] = net::Clock::now();
+  if (message.has_majority_recorded_index()) {
+    raise_majority_index(message.majority_recorded_index());
+    return true;
+  }
   if (message.has_index_to_record()) {
     requested_indexes_[sender_id] = std::max<CommandIndex>(requested_indexes_[sender_id], message.index_to_record());
     revocations_.require_index(message.index_to_record());
@@ -86,7 +90,25 @@ void RevocationGate::handle_refusal(MemberId sender_id, const pb::PeerMessage& m
   }
 }
 
+void RevocationGate::raise_majority_index(CommandIndex command_index) {
+  if (command_index > node_.get_majority_recorded_index()) node_.set_majority_recorded_index(command_index);
+}
+
+void RevocationGate::confirm_required_index() {
+  if (!node_.has_quorum()) return access_version_.reset();
+  if (std::exchange(access_version_, node_.get_access_version()) != node_.get_access_version())
+    revocations_.require_installed_index();
+  const CommandIndex required_index = revocations_.get_required_index();
+  if (!delayed_replies_.empty() || required_index <= node_.get_majority_recorded_index() ||
+      required_index > node_.get_store().get_state().installed_command_index())
+    return;
+  delayed_replies_.push_back({.command_index = required_index,
+                              .epoch = node_.get_store().get_installed_epoch(),
+                              .deadline = net::Clock::now() + kRecordingTimeout});
+}
+
 void RevocationGate::send_due_messages() {
+  confirm_required_index();
   std::erase_if(requested_indexes_, [this](const auto& request) {
     if (revocations_.get_recorded_index() < request.second) return false;
     pb::PeerMessage message;
@@ -101,6 +123,13 @@ void RevocationGate::confirm_other_releases(DelayedReply& delayed, net::Clock::t
   const pb::ReplicaStatus status = node_.get_status();
   const auto own_status = std::ranges::find(status.members(), member_id_, &pb::ReplicaStatus::Member::id);
   const std::string own_module = own_status == status.members().end() ? "" : own_status->offered_module();
+  const auto can_confirm = [&](MemberId id) {
+    const auto member = std::ranges::find(status.members(), id, &pb::ReplicaStatus::Member::id);
+    return member != status.members().end() && member->reachable() && member->offered_module() == own_module &&
+           member->epoch() >= delayed.epoch;
+  };
+  // A member of release 0.4 does not report a failed write, so it counts only if a majority needs it.
+  if (paxos::has_majority(node_.get_core().get_configuration(), can_confirm)) return delayed.installation_times.clear();
   for (const auto& member : status.members()) {
     if (!member.reachable() || member.offered_module().empty() || member.offered_module() == own_module ||
         member.epoch() < delayed.epoch) {
@@ -133,14 +162,20 @@ bool RevocationGate::try_send_reply(DelayedReply& delayed) {
     }
     return false;
   }
-  if (is_recorded) delayed.answer_indexes.clear();
+  if (is_recorded) {
+    delayed.answer_indexes.clear();
+    raise_majority_index(delayed.command_index);
+    pb::PeerMessage message;
+    message.set_majority_recorded_index(delayed.command_index);
+    for (const pb::PaxosMember& peer : node_.get_core().get_peers()) peers_.send_message(peer.id(), message);
+  }
   for (const int index : delayed.answer_indexes) {
     *delayed.reply.mutable_answers(index)->mutable_unknown() =
         make_error(ErrorCode::kTimeout, fmt::format("the command is in effect, but no majority of the members has "
                                                     "written tokens.bin and revocations.bin within {} s",
                                                     kRecordingTimeout.count()));
   }
-  delayed.on_reply(std::move(delayed.reply));
+  if (delayed.on_reply) delayed.on_reply(std::move(delayed.reply));
   return true;
 }
 

@@ -11,7 +11,10 @@ namespace clustermap::replica {
 class RevocationGate {
  public:
   RevocationGate(MemberId member_id, Node& node, PeerNetwork& peers, Revocations& revocations)
-      : member_id_(member_id), node_(node), peers_(peers), revocations_(revocations) {}
+      : member_id_(member_id), node_(node), peers_(peers), revocations_(revocations) {
+    // A store that lacks the row must get it before its next result.
+    node.set_majority_recorded_index(node.get_majority_recorded_index());
+  }
 
   // As Node::submit_commands(). The outcome of an applied revocation that no majority records in time is unknown.
   void submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply);
@@ -19,12 +22,14 @@ class RevocationGate {
   bool try_handle_message(MemberId sender_id, const pb::PeerMessage& message);
   // Sends the requests, confirmations and replies that are due.
   void send_due_messages();
-  bool is_idle() const { return delayed_replies_.empty(); }
+  bool is_idle() const {
+    return std::ranges::all_of(delayed_replies_, [](const DelayedReply& delayed) { return !delayed.on_reply; });
+  }
 
  private:
   struct DelayedReply {
     pb::ReplicaEvent::SubmitReply reply;
-    SubmitHandler on_reply;
+    SubmitHandler on_reply;           // Null if only Node::get_majority_recorded_index() waits.
     std::vector<int> answer_indexes;  // Of the applied revocations in `reply`.
     CommandIndex command_index;
     uint64_t epoch;
@@ -39,6 +44,9 @@ class RevocationGate {
 
   void delay_reply(const SubmitHandler& on_reply, bool is_own_removal, std::vector<int> answer_indexes,
                    pb::ReplicaEvent::SubmitReply reply);
+  // A member that another one has not told asks for itself, because it may have to answer a retry without quorum.
+  void confirm_required_index();
+  void raise_majority_index(CommandIndex command_index);
   void confirm_index(MemberId sender_id, CommandIndex recorded_index);
   void handle_refusal(MemberId sender_id, const pb::PeerMessage& message);
   void confirm_other_releases(DelayedReply& delayed, net::Clock::time_point now) const;
@@ -50,6 +58,7 @@ class RevocationGate {
   PeerNetwork& peers_;
   Revocations& revocations_;
   std::list<DelayedReply> delayed_replies_;
+  std::optional<uint64_t> access_version_;                   // As last seen. Absent without quorum.
   std::map<MemberId, CommandIndex> requested_indexes_;       // By the peer that waits for the confirmation.
   std::map<MemberId, net::Clock::time_point> status_times_;  // Of each peer's last MemberStatus during a delay.
 };

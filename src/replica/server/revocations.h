@@ -25,6 +25,7 @@ class Revocations {
   void require_installed_index() { require_index(node_.get_store().get_state().installed_command_index()); }
   // Calls record_revocations() if a required index is installed and not recorded, unless the last write has failed.
   void record_if_required();
+  CommandIndex get_required_index() const { return required_index_; }
   CommandIndex get_recorded_index() const { return recorded_index_.value_or(0); }
   // Empty unless the latest write has failed. Each call of record_revocations() repeats that write.
   const std::string& get_write_error() const { return write_error_; }

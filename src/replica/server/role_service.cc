@@ -64,7 +64,8 @@ pb::ReplicaEvent::Results list_results(const store::History& history, Request::L
 }
 
 HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_epoch, CommandIndex last_index,
-                                        const Request& request, const store::History& history) {
+                                        CommandIndex majority_recorded_index, const Request& request,
+                                        const store::History& history) {
   pb::ReplicaEvent event;
   if (history.needs_missing_rows(request)) {
     event = make_error_event(make_error(
@@ -78,6 +79,7 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
     *event.mutable_results() = list_results(history, request.list_results(), last_index);
   } else if (request.has_get_result()) {
     pb::ReplicaEvent::Results& results = *event.mutable_results();
+    results.set_majority_recorded_index(majority_recorded_index);
     const std::string key =
         store::make_request_key(request.get_result().principal(), request.get_result().request_id());
     if (auto result = history.find_result(key)) *results.add_results() = std::move(*result);
@@ -191,7 +193,8 @@ void RoleService::read_history(SessionId id, const Request& request) {
   const CommandIndex last_index =
       role_connection.role == pb::ROLE_GATEWAY ? node_.get_synced_command_index() : CommandIndex(UINT64_MAX);
   HistoryThread& thread = role_connection.role == pb::ROLE_RELAY ? relay_history_thread_ : history_thread_;
-  thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, last_index, request),
+  thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, last_index,
+                                  node_.get_majority_recorded_index(), request),
                   [this, id](const google::protobuf::MessageLite& reply) {
                     if (role_connections_.contains(id))
                       role_connections_.at(id).channel->connection->send_message(reply);
