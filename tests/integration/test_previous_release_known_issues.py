@@ -124,6 +124,8 @@ def test_delayed_batch_of_an_import_overwrites_no_later_value(upgrading_cluster,
     def delay_second_batch(client, method, path, body=None, request_id=None):
         if "key/1" not in str(body):
             return send_write(client, method, path, body, request_id)
+        if "?" in path:
+            send_write(client, method, f"{path}&dry_run=true", body)  # Release 0.4 refuses the parameters.
         delayed_requests.append((client, method, path, body, request_id))
         raise TimeoutError
 

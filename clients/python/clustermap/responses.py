@@ -456,6 +456,7 @@ class Upgrade(State):
     pending: bool
     outdated_relays: NotRequired[list[str]]
     can_finalize: bool
+    checkpoint_start_index: NotRequired[int]
     members: list[MemberStatus]
 
 
