@@ -28,6 +28,9 @@ shares with its successors. A repair that only deletes stays unchecked, so that 
 | A pool with a new device class | 0.64 | 1.3 | 31 | 46 |
 | A fence for which the map is indexed again | 0.35 | 1.8 | 0.36 | 66 |
 
+`bench/run throughput` fell from 6,335 to 2,661 commands/s (4c29a8a against b71e474, medians of three runs of 8 s on an otherwise idle
+machine). It was not profiled.
+
 No fuel limit counts that time. The last row applies to a new executor, and after skipped or discarded commands.
 
 **What remains.**
