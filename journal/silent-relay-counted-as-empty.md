@@ -12,10 +12,8 @@ feature check is `unavailable` until a silent process has been missing for 8 fur
 subscribers have left it. Waiting without a limit was rejected: one dead member would prevent the first `client.assign`,
 which is a fence.
 
-**A cut link** between two followers still let the check pass after those polls, as a model testing this fix found. The
-leader's relays now name the members that it reaches, and the check stays `unavailable` for one of them that the answering
-member does not reach. A retry at the leader succeeds. The test is
-`test_feature_check_waits_for_a_member_that_only_the_leader_reaches`.
+**A cut link** between two followers still let the check pass after those polls, as a model testing this fix found. A first
+fix kept the check `unavailable` for such a member. The query now goes [through the leader](barrier-behind-cut-link.md).
 
 **Cost.** For about 10 s after a member fails, or after a gateway gains quorum while one is down, an unforced command that
 first requires a feature needs a retry. Of a member of 0.4, one answering process still suffices.

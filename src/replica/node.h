@@ -69,6 +69,7 @@ class Node {
   bool has_quorum() const;
   CommandIndex get_synced_command_index() const { return synced_seal_announcer_.get_command_index(); }
   MemberId get_leader_id() const { return storage_failure_ ? 0 : core_->get_leader_id(); }
+  bool is_reachable(MemberId member_id) const { return context_.is_reachable(member_id); }
   bool has_open_submissions() const { return !forwarder_.is_idle(); }
   bool has_unresolved_commands() const { return sequencer_.get_accepted_index() > sequencer_.get_installed_index(); }
   // Increases whenever the members or the revocation records may have changed.

@@ -3,10 +3,13 @@
 import contextlib
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
+from clustermap.peering import DaemonProcess
+from clustermap.subscriber import Credentials, Subscriber
 from harness import wait_until
 from harness.signed_hello import hash_name, send_relay_hello
-from harness.subscribers import expect_event, grant_client, send_hello
+from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 from harness.upgrades import finalize_upgrade, replace_program
 
 
@@ -79,22 +82,53 @@ def test_feature_check_waits_for_a_silent_relay_process_until_its_subscribers_ha
         wait_until(lambda: require_feature() == "applied", "the requirement")
 
 
-def test_feature_check_waits_for_a_member_that_only_the_leader_reaches(create_cluster):
-    cluster = create_cluster(member_count=3)
-    leader = cluster.wait_for_leader()
-    observer, member = (follower for follower in cluster.members if follower is not leader)
-
+def cut_link(observer, member):
     def get_member_status():
         return next(entry for entry in observer.get_status()["members"] if entry["id"] == member.id)
 
+    key_sha256 = wait_until(lambda: get_member_status()["key_sha256"], "the member's key")
+    (observer.directory / "denied_keys.txt").write_text(key_sha256 + "\n")
+    wait_until(lambda: not get_member_status()["reachable"], "the end of the followers' connections")
+
+
+def test_feature_check_asks_a_member_that_only_the_leader_reaches(create_cluster):
+    cluster = create_cluster(member_count=3)
+    leader = cluster.wait_for_leader()
+    observer, member = (follower for follower in cluster.members if follower is not leader)
     with contextlib.closing(send_hello(cluster, member.subscriber_port, grant_client(cluster, "vm"), features=0)):
         wait_until(lambda: leader.get("/v1/sessions?client=vm").json["items"], "the session")
-        key_sha256 = wait_until(lambda: get_member_status()["key_sha256"], "the member's key")
-        (observer.directory / "denied_keys.txt").write_text(key_sha256 + "\n")
-        wait_until(lambda: not get_member_status()["reachable"], "the end of the followers' connections")
-        # Each check takes 3 s, so these outlast the wait for a member that has failed.
-        for _ in range(4):
-            assert observer.send_command({"type": "feature.require", "feature": "acting_sets"}).status == 503
+        cut_link(observer, member)
+        answer = observer.send_command({"type": "feature.require", "feature": "acting_sets"}).json
+        assert (answer["status"], answer["error"]["retryable"]) == ("refused", False)
+        assert "vm" in answer["error"]["message"]
+
+
+def test_barrier_counts_the_daemons_of_a_member_that_only_the_leader_reaches(create_cluster):
+    cluster = create_cluster(member_count=3)
+    leader = cluster.wait_for_leader()
+    observer, member = (follower for follower in cluster.members if follower is not leader)
+    credentials = Credentials(create_daemon(cluster, 0).private_key, daemon_id=0)
+    addresses = [("127.0.0.1", member.subscriber_port)]
+    with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
+
+        def receive_updates_until(condition, description):
+            def receive_and_check():
+                subscriber.receive_update(0.05)
+                return condition()
+
+            wait_until(receive_and_check, description)
+
+        DaemonProcess(subscriber).start_boot(["198.51.100.1:6800"])
+        receive_updates_until(lambda: leader.get("/v1/daemons?up=true").json["items"], "the boot")
+        with ThreadPoolExecutor() as executor:
+            cut = executor.submit(cut_link, observer, member)
+            receive_updates_until(cut.done, "the cut link")
+            cut.result()
+            epoch = cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})["epoch"]
+            barrier = executor.submit(observer.get, f"/v1/barrier?epoch={epoch}&timeout_ms=8000")
+            receive_updates_until(barrier.done, "the barrier's answer")
+        assert barrier.result().status == 200
+        assert leader.get("/v1/daemons?up=true").json["items"]
 
 
 def test_finalization_after_a_gateways_restart_is_refused_for_an_outdated_relay(create_cluster):

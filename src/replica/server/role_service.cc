@@ -252,11 +252,29 @@ void RoleService::route_message(SessionId id, pb::RoutedMessage message) {
 
   pb::PeerMessage envelope;
   *envelope.mutable_routed_message() = std::move(message);
-  if (destination_id != member_id_) return peers_.send_message(destination_id, envelope);
+  if (destination_id != member_id_) return send_to_member(destination_id, envelope);
   if (envelope.routed_message().scope() == pb::RoutedMessage::ALL_MEMBERS) {
-    for (const pb::PaxosMember& peer : node_.get_core().get_peers()) peers_.send_message(peer.id(), envelope);
+    for (const pb::PaxosMember& peer : node_.get_core().get_peers()) send_to_member(peer.id(), envelope);
   }
   deliver_routed_message(std::move(*envelope.mutable_routed_message()));
+}
+
+// Two followers keep their quorum and their subscribers while the link between them is cut.
+void RoleService::send_to_member(MemberId destination_id, const pb::PeerMessage& envelope) {
+  const MemberId leader_id = node_.get_leader_id();
+  if (node_.is_reachable(destination_id) || leader_id == 0 || leader_id == member_id_ || leader_id == destination_id) {
+    return peers_.send_message(destination_id, envelope);
+  }
+  pb::PeerMessage indirect;
+  indirect.mutable_indirect_message()->set_destination_id(destination_id);
+  *indirect.mutable_indirect_message()->mutable_message() = envelope.routed_message();
+  peers_.send_message(leader_id, indirect);
+}
+
+void RoleService::forward_message(pb::IndirectMessage indirect) {
+  pb::PeerMessage envelope;
+  *envelope.mutable_routed_message() = std::move(*indirect.mutable_message());
+  peers_.send_message(indirect.destination_id(), envelope);
 }
 
 void RoleService::deliver_routed_message(pb::RoutedMessage message) {

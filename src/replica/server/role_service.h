@@ -22,6 +22,7 @@ class RoleService {
   void publish_snapshot(Stage stage);
   // Passes a message to this member's connections that it addresses.
   void deliver_routed_message(pb::RoutedMessage message);
+  void forward_message(pb::IndirectMessage indirect);
 
  private:
   using SessionId = uint64_t;
@@ -45,6 +46,7 @@ class RoleService {
   void finish_barrier(SessionId id, uint64_t tag, bool is_passed);
   void send_status(const RoleConnection& role_connection);
   void route_message(SessionId id, pb::RoutedMessage message);
+  void send_to_member(MemberId destination_id, const pb::PeerMessage& envelope);
   // Does nothing if the connection has ended.
   void send_reply(SessionId id, uint64_t tag, pb::ReplicaEvent event);
   // A follower's controller is idle, so an update alone does not wake it. Its events leave with the next status.

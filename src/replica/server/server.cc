@@ -83,6 +83,9 @@ WorkerClient::Handlers Server::make_worker_handlers() {
 PeerNetwork::Handlers Server::make_peer_handlers() {
   return {.on_message =
               [this](MemberId sender_id, pb::PeerMessage message) {
+                if (message.has_indirect_message()) {
+                  return roles_.forward_message(std::move(*message.mutable_indirect_message()));
+                }
                 if (message.has_routed_message()) {
                   return roles_.deliver_routed_message(std::move(*message.mutable_routed_message()));
                 }
