@@ -34,10 +34,8 @@ TEST(ChunkTimerTest, LatencyDoesNotShrinkChunks) {
 }
 
 TEST(ChunkTimerTest, LowBandwidthShrinksChunks) {
-  for (const int64_t bytes_per_second : {12'500, 125'000}) {
-    EXPECT_LE(measure_chunk_bytes(1ms, bytes_per_second), bytes_per_second * 6 / 10) << bytes_per_second;
-    EXPECT_GE(measure_chunk_bytes(1ms, bytes_per_second), bytes_per_second / 4) << bytes_per_second;
-  }
+  EXPECT_EQ(measure_chunk_bytes(1ms, 12'500), 4 << 10);
+  EXPECT_EQ(measure_chunk_bytes(1ms, 125'000), 32 << 10);
 }
 
 TEST(ChunkTimerTest, SmallReplyDoesNotEnlargeChunks) {
