@@ -159,6 +159,10 @@ def test_all_members_move_at_once(site):
         shutil.copytree(site.get_state_directory(site.hosts[member_id]), site.get_state_directory(host), symlinks=True)
     source_hosts = [site.hosts[member_id] for member_id in new_hosts]
     site.hosts = new_hosts
+    # Its unit is still enabled, so this member runs with its old configuration and certificate.
+    site.run_script(f"ssh {new_hosts[5]} reboot_host")
+    read_status = f"clustermapctl --member {source_hosts[4]}:{site.port} status -o json || true"
+    wait_until(lambda: "member_id" in site.run_script(read_status), "the start of member 5")
     variables = {"hosts": site.format_hosts(*new_hosts), "relay_hosts": f"([edge1]={site.relay_host})"}
     site.run_runbook("move-member", moved_ids="(1 2 3 4 5)", source_hosts=f"({' '.join(source_hosts)})", **variables)
     assert not any((site.get_state_directory(host) / "member/identity.pem").exists() for host in source_hosts)
@@ -174,6 +178,7 @@ def test_disks_are_replaced(site):
     site.install_cluster()
     site.run_clustermapctl("daemon create 17 --host h --rack r --weight 1")
     site.run_runbook("replace-disk", slice(0, -1), host=site.hosts[3])
+    site.run_script(f"ssh {site.hosts[3]} 'reboot_host && ! systemctl is-active --quiet clustermap-member'")
     site.erase_disk(3).mkdir()
     site.run_runbook("replace-disk", slice(-1, None), host=site.hosts[3])
     daemon = site.run_clustermapctl(f"--member {site.hosts[3]}:{site.port} daemon show 17")["item"]
@@ -244,6 +249,9 @@ def test_backup_from_before_a_member_replacement_is_restored(site):
     for member_id in (1, 3, 6):
         site.erase_disk(member_id)
     variables |= {"cache_host": site.relay_host, "cache": cache_directory}
+    (site.directory / "truncated.backup").write_bytes((site.directory / "map.backup").read_bytes()[:-10])
+    with pytest.raises(subprocess.CalledProcessError):
+        site.run_runbook("backup-and-restore", slice(1, 2), **variables | {"backup": "truncated.backup"})
     site.run_runbook("backup-and-restore", slice(1, 2), **variables)
     # Step 3 would skip a member that a reboot has started with its old store.
     site.run_script(f"ssh {site.hosts[5]} 'reboot_host && ! systemctl is-active --quiet clustermap-member'")
