@@ -111,6 +111,7 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
   }
   const FailurePolls previous_failures = std::exchange(relay_failures_, {});
   relay_warnings_.clear();
+  relay_flaps_.start_poll();
   visit_names(records, map::kRelayPrefix, [&](std::string_view name, uint64_t hash) {
     const auto entry = relays.find(hash);
     const bool is_connected = entry != relays.end();
@@ -126,16 +127,28 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
         relay_warnings_.push_back(
             make_reload_warning(fmt::format("relay {} cannot load a TLS file, which its log names", name)));
       }
-      if (!entry->second.stale()) return;
+    } else {
+      relay_flaps_.record_failure(hash);
     }
-    if (!record_failure(hash, previous_failures, relay_failures_)) return;
-    relay_warnings_.push_back(is_connected ? make_stale_warning(name) : make_unreachable_warning(name));
+    if ((!is_connected || entry->second.stale()) && record_failure(hash, previous_failures, relay_failures_)) {
+      relay_warnings_.push_back(is_connected ? make_stale_warning(name) : make_unreachable_warning(name));
+    } else if (relay_flaps_.is_flapping(hash)) {
+      relay_warnings_.push_back(make_warning("relay_unreachable", fmt::format("relay {} disconnects repeatedly", name),
+                                             "read its log, and check the network to its upstream"));
+    }
   });
 }
 
 void FleetMonitor::check_members(const std::set<MemberId>& silent_member_ids,
                                  const std::set<MemberId>& stale_member_ids) {
   const FailurePolls previous_failures = std::exchange(member_failures_, {});
+  member_flaps_.start_poll();
+  for (const uint64_t member_id : member_flaps_.list_flapping_ids()) {
+    relay_warnings_.push_back(make_warning("relay_unreachable",
+                                           fmt::format("a relay process of member {} restarts repeatedly", member_id),
+                                           "find `role_exited` in that member's log"));
+    relay_warnings_.back().set_member_id(static_cast<uint32_t>(member_id));
+  }
   for (const uint32_t member_id : silent_member_ids) {
     if (!record_failure(member_id, previous_failures, member_failures_)) continue;
     relay_warnings_.push_back(
@@ -176,9 +189,12 @@ void FleetMonitor::check_agents(const RecordReader& records, Answers answers) {
   const FailurePolls previous_failures = std::exchange(agent_failures_, {});
   NameSample failed_hosts;
   size_t agent_count = 0;
+  agent_flaps_.start_poll(kPollsPerAgentCheck);
   visit_names(records, map::kAgentPrefix, [&](std::string_view host, uint64_t hash) {
     ++agent_count;
-    if (!fresh_hashes.contains(hash) && record_failure(hash, previous_failures, agent_failures_)) {
+    const bool has_failed = !fresh_hashes.contains(hash);
+    if (has_failed) agent_flaps_.record_failure(hash);
+    if ((has_failed && record_failure(hash, previous_failures, agent_failures_)) || agent_flaps_.is_flapping(hash)) {
       failed_hosts.add_name(host);
     }
   });

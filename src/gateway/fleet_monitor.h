@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/record_reader.h"
+#include "gateway/flap_detector.h"
 #include "gateway/warning.h"
 #include "protocol/relay_control.pb.h"
 
@@ -41,6 +42,8 @@ class FleetMonitor {
   // poll must set `lists_agents`.
   bool update_warnings(const RecordReader& records, Answers answers, const std::set<MemberId>& silent_member_ids = {},
                        const std::set<MemberId>& stale_member_ids = {});
+  // A relay process of that member has answered with a new nonce. A restart can be too short to miss a poll.
+  void record_restart(MemberId member_id) { member_flaps_.record_failure(member_id); }
   // Whether a relay of the map was absent or stale in the latest poll.
   bool has_relay_failure() const { return !relay_failures_.empty(); }
   const std::vector<Warning>& get_relay_warnings() const { return relay_warnings_; }
@@ -63,6 +66,9 @@ class FleetMonitor {
   FailurePolls relay_failures_;
   FailurePolls member_failures_;  // By member id.
   FailurePolls agent_failures_;
+  FlapDetector relay_flaps_;
+  FlapDetector member_flaps_;
+  FlapDetector agent_flaps_;
   std::vector<Warning> relay_warnings_;
   std::optional<Warning> agent_warning_;
   uint64_t unattached_poll_count_ = 0;  // Consecutive ones.

@@ -21,6 +21,8 @@ constexpr std::chrono::seconds kMaxGatewayMessageAge{3};
 constexpr std::chrono::milliseconds kMemoryLimitsTimeout{2500};
 // A restart or a change of the leader takes less.
 constexpr int kMinSilentTickCount = 10;
+// Roles report every second, and the supervisor delays each restart of a crash loop by this time.
+constexpr std::chrono::seconds kMinOutageDuration{2};
 
 std::string get_version(const EpochState& state) { return state.hash + get_active_module(state); }
 
@@ -188,7 +190,13 @@ void HealthMonitor::handle_tick() {
   complete_memory_checks();
   const auto previous_counts = std::exchange(gateway_silence_counts_, {});
   controller_silence_count_ = replica_.is_stale() ? 0 : controller_silence_count_ + 1;
+  controller_flaps_.start_poll();
+  gateway_flaps_.start_poll();
   if (replica_.is_stale()) return;
+  for (const pb::ReplicaStatus::Member& member : replica_.get_status().members()) {
+    if (is_voting(member) && shared_warnings_.find_message_age(member.id()) >= kMinOutageDuration)
+      gateway_flaps_.record_failure(member.id());
+  }
   for (const MemberId member_id : list_silent_gateways()) {
     const auto previous = previous_counts.find(member_id);
     gateway_silence_counts_[member_id] = previous == previous_counts.end() ? 1 : previous->second + 1;
@@ -197,9 +205,13 @@ void HealthMonitor::handle_tick() {
 
 // The warnings of a silent role expire, which must not look like the end of their causes.
 void HealthMonitor::append_silent_roles(std::vector<Warning>& warnings) const {
-  if (controller_silence_count_ >= kMinSilentTickCount) {
+  const bool is_controller_silent = controller_silence_count_ >= kMinSilentTickCount;
+  if (is_controller_silent || controller_flaps_.is_flapping(replica_.get_status().leader_id())) {
     warnings.push_back(make_warning(
-        "role_silent", "the leader's controller is silent, so no daemon is marked up or down and no PG state is known",
+        "role_silent",
+        is_controller_silent
+            ? "the leader's controller is silent, so no daemon is marked up or down and no PG state is known"
+            : "the leader's controller is repeatedly silent, as in a crash loop",
         "run `clustermapctl leader transfer`, then read the previous leader's log and restart it"));
   }
   for (const auto& [member_id, tick_count] : gateway_silence_counts_) {
@@ -208,6 +220,11 @@ void HealthMonitor::append_silent_roles(std::vector<Warning>& warnings) const {
         "role_silent",
         fmt::format("the gateway of member {} is silent, so that member's warnings are unknown", member_id),
         "read that member's log and restart it"));
+  }
+  for (const uint64_t member_id : gateway_flaps_.list_flapping_ids()) {
+    warnings.push_back(make_warning(
+        "role_silent", fmt::format("the gateway of member {} is repeatedly silent, as in a crash loop", member_id),
+        "find `role_exited` in that member's log"));
   }
 }
 
@@ -262,6 +279,8 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
 }
 
 void HealthMonitor::set_controller_warnings(const pb::ControllerWarnings& warnings) {
+  if (net::Clock::now() - controller_warnings_time_ >= kMinOutageDuration && controller_silence_count_ > 1)
+    controller_flaps_.record_failure(replica_.get_status().leader_id());
   controller_warnings_ = warnings;
   controller_warnings_time_ = net::Clock::now();
   controller_silence_count_ = 0;

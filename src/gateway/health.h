@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/fault_tracker.h"
+#include "gateway/flap_detector.h"
 #include "gateway/relay_queries.h"
 #include "gateway/shared_warnings.h"
 #include "gateway/worker_pool.h"
@@ -79,6 +80,8 @@ class HealthMonitor {
   // Consecutive ticks with quorum, so that neither an outage nor a pause of this process counts.
   int controller_silence_count_ = 0;
   std::map<MemberId, int> gateway_silence_counts_;
+  FlapDetector controller_flaps_;  // By the leader's id.
+  FlapDetector gateway_flaps_;     // By member id.
   std::vector<Warning> module_warnings_;
   std::string module_warnings_version_;  // The epoch hash and the module hash.
   pb::ControllerWarnings controller_warnings_;

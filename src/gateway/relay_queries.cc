@@ -50,6 +50,7 @@ void RelayQueries::handle_answer(const pb::RoutedMessage::Address& source, const
   const ProcessId process_id{source.member_id(), source.connection_id()};
   if (answer.query_id() == 0) {
     processes_[process_id] = {answer, net::Clock::now()};
+    if (!process_counters_.contains(answer.process_nonce())) fleet_.record_restart(process_id.first);
     add_counter_increases(process_id, answer);
     propagation_.record_answer(source.member_id(), answer, net::Clock::now());
   }

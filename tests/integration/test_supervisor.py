@@ -1,6 +1,8 @@
+import contextlib
 import os
 import shutil
 import signal
+import time
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
@@ -81,3 +83,48 @@ def test_role_restarts_while_the_disk_stalls(create_cluster, tmp_path):
         disk.resume_writes()
         wait_until(lambda: member.get_status()["restart_counts"]["relay"] == 2, "the restart count")
         member.kill()
+
+
+def kill_old_processes(process_ids, start_times, uptime_s):
+    """Kills those that have run for `uptime_s` since the call that added them to `start_times`."""
+    for process_id in process_ids:
+        if start_times.setdefault(process_id, time.monotonic()) + uptime_s <= time.monotonic():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal.SIGKILL)
+
+
+def test_health_reports_roles_in_a_crash_loop(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"relay": {"process_count": 1}})
+    leader = cluster.wait_for_leader()
+    member = next(member for member in cluster.members if member is not leader)
+    relay = cluster.add_relay("edge", "--upstream", f"127.0.0.1:{leader.subscriber_port}")
+    relay.start()
+    unreported_roles = {
+        "relay edge": (relay, "relay"),
+        f"a relay process of member {member.id}": (member, "relay"),
+        f"the gateway of member {member.id}": (member, "gateway"),
+        "the leader's controller": (leader, "controller"),
+    }
+    start_times = {}
+
+    def kill_unreported_roles():
+        messages = [warning["message"] for warning in leader.get_status()["health"]]
+        for subject, (node, role) in list(unreported_roles.items()):
+            kill_old_processes(set(node.find_process_ids(role)) - {node.process.pid}, start_times, 1.6)
+            if any(message.startswith(subject) for message in messages):
+                del unreported_roles[subject]
+        return not unreported_roles
+
+    wait_until(kill_unreported_roles, "a warning for each role", 90)
+
+
+def test_member_wait_fails_while_a_relay_process_restarts(create_cluster):
+    cluster = create_cluster(member_count=1, settings={"relay": {"process_count": 1}})
+    with Clustermapctl(cluster).start_process("member wait --wait-timeout 7") as process:
+
+        def kill_relay_and_poll():
+            kill_old_processes(cluster.members[0].find_process_ids("relay"), {}, 0)
+            return process.poll() is not None
+
+        wait_until(kill_relay_and_poll, "the exit of `member wait`")
+    assert process.returncode != 0

@@ -50,6 +50,7 @@ def wait_for_members(invocation: Invocation) -> Any:
     deadline = time.monotonic() + timeout_s
     invocation.options.timeout = min(timeout_s, _REQUEST_TIMEOUT_S)
     previous_causes = None
+    relay_restart_counts: dict[int, int] = {}
     history = _ConnectionHistory(min(_SETTLING_WINDOW_S, timeout_s / 2))
     while True:
         try:
@@ -57,7 +58,7 @@ def wait_for_members(invocation: Invocation) -> Any:
             causes = [
                 f"member {member['id']}: {cause}"
                 for member in status["members"]
-                if (cause := _find_unready_cause(invocation, member))
+                if (cause := _find_unready_cause(invocation, member, relay_restart_counts))
             ]
             member_ids = _list_member_ids(status)
             # The membership may have changed during the checks.
@@ -91,7 +92,10 @@ def _count_connections(invocation: Invocation, member: MemberStatus) -> float:
         return sum(map(float, _CONNECTION_METRIC.findall(client.read_bytes("/metrics"))))
 
 
-def _find_unready_cause(invocation: Invocation, member: MemberStatus) -> str | None:
+def _find_unready_cause(
+    invocation: Invocation, member: MemberStatus, relay_restart_counts: dict[int, int]
+) -> str | None:
+    """Updates `relay_restart_counts`, which holds each member's count at its previous check."""
     try:
         with invocation.create_client([member["address"]]) as client:
             status = client.get_status()
@@ -104,6 +108,12 @@ def _find_unready_cause(invocation: Invocation, member: MemberStatus) -> str | N
         return f"not voting ({state})"
     if not status["quorum"]:
         return "no quorum"
+    restart_count = status["restart_counts"].get("relay", 0)
+    has_restarted = restart_count > relay_restart_counts.get(member["id"], restart_count)
+    relay_restart_counts[member["id"]] = restart_count
+    # Health reports a crash loop later than the settling window ends.
+    if has_restarted:
+        return "a relay process has restarted"
     return "stale" if status["stale"] else _find_blocking_warning(status)
 
 

@@ -1,0 +1,17 @@
+# A crash loop left health `ok`
+
+**Found by.** A model testing the operator's tools.
+
+**Symptom.** Relay processes that ended 2 s after each start gave no warning, and `member wait` succeeded. Agents, gateways
+and the controller had the same rule.
+
+**Cause.** A warning needed 10 consecutive failed polls, and one answer reset that count.
+
+**Fix.** `FlapDetector` also counts outages, and four without 15 s of work between them give the warning. For a member's
+relay process, a new nonce is an outage. `member wait` restarts its settling window when a member's count of relay restarts
+rises. A ratio of failed polls was not chosen, because the warning of one long outage would outlast it.
+
+**Cost.** Such a warning ends 15 s after the last outage. Agents are sampled every 3 s, so shorter outages may take longer
+to show.
+
+**Test.** `tests/unit/gateway/fleet_monitor_test.cc`, and the last two of `tests/integration/test_supervisor.py`.
