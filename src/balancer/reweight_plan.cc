@@ -161,6 +161,28 @@ bool adds_copies(const PoolMovement& pool) {
   return added_count > 0;
 }
 
+// The weight of a daemon that is out moves nothing until its boot marks it in, so no recovery separates its steps.
+Status check_deferred_movement(const RecordReader& records, std::vector<const fb::Daemon*> daemons, uint64_t weight,
+                               double step_ratio) {
+  std::erase_if(daemons, [weight](const fb::Daemon* daemon) {
+    return daemon->is_in() || !daemon->mark_in_on_boot() || daemon->weight() > weight;
+  });
+  if (daemons.empty()) return {};
+  ChangedRecords booted_records(records);
+  for (const fb::Daemon* record : daemons) {
+    fb::DaemonT daemon = map::unpack_record(*record);
+    daemon.is_in = true;
+    booted_records.set_record(map::make_daemon_key(daemon.id), map::encode_record(daemon));
+  }
+  const WeightPath path(booted_records, daemons, weight);
+  if (!exceeds_step_limit(path.measure_step(path.get_last_index()), step_ratio)) return {};
+  return Error{ErrorCode::kFailedPrecondition,
+               "daemon " + std::to_string(daemons.front()->id()) +
+                   " is out until it boots, and would then receive more than one step at once; start it and repeat "
+                   "the command, or select only daemons that are in",
+               "daemons"};
+}
+
 }  // namespace
 
 Result<ReweightPlan> plan_reweight(const RecordReader& records, std::span<const DaemonId> ids, uint64_t weight,
@@ -176,6 +198,8 @@ Result<ReweightPlan> plan_reweight(const RecordReader& records, std::span<const 
     const bool is_in_maintenance = daemon->is_in() && !map::find_maintenance_scope(records, *daemon).empty();
     if (daemon->weight() > weight && has_failed(*daemon) && !is_in_maintenance) failed_daemons.push_back(daemon);
   }
+  if (const Status status = check_deferred_movement(records, daemons, weight, step_ratio); !status)
+    return status.error();
   WeightPath path(records, std::move(daemons), weight);
   ReweightPlan plan{.movement = path.measure_step(path.get_last_index())};
   if (failed_daemons.empty()) {

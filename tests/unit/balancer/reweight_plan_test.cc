@@ -52,6 +52,19 @@ TEST_F(ReweightPlanTest, StepLowersAllDaemonsWithinTheLimit) {
   EXPECT_LE(plan.step_movement[0].moved_count, 15);
 }
 
+TEST_F(ReweightPlanTest, FillIsRefusedIfABootWouldExceedTheStepLimit) {
+  fb::DaemonT daemon = test::make_daemon(2, 4, 1);
+  const uint64_t weight = std::exchange(daemon.weight, daemon.weight / 10);
+  daemon.up = daemon.is_in = false;
+  daemon.mark_in_on_boot = true;
+  test::put_object(records, daemon);
+  const auto plan = plan_reweight(records, ids, weight, 0.01);
+  ASSERT_FALSE(plan);
+  EXPECT_EQ(plan.error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_TRUE(plan_reweight(records, ids, weight, 0.5));
+  EXPECT_TRUE(plan_reweight(records, ids, 0, 0.001));
+}
+
 TEST_F(ReweightPlanTest, ReachedWeightNeedsNoStep) {
   EXPECT_TRUE(plan_reweight(records, ids, test::make_daemon(0, 4, 1).weight, 0.02)->step_changes.empty());
 }
