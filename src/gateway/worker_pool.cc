@@ -113,7 +113,7 @@ void WorkerPool::dispatch_batches() {
 }
 
 void WorkerPool::handle_result(Worker& worker, const pb::InvocationResult& result) {
-  is_interpreting_ = worker.client->is_interpreting();
+  interpreted_module_ = worker.client->is_interpreting() ? std::optional(worker.active_module) : std::nullopt;
   worker.batch->fuel_used += result.fuel_used();
   worker.batch->has_trapped |= result.verdict() == pb::InvocationResult::FAULT;
   std::deque<Job>& jobs = worker.batch->jobs;

@@ -26,8 +26,8 @@ class WorkerPool {
 
   size_t get_queued_count() const { return queue_.get_queued_count(); }
   uint32_t get_restart_count() const;
-  // True if the latest result came from the interpreter.
-  bool is_interpreting() const { return is_interpreting_; }
+  // True if the latest result came from the interpreter, and its module is still active.
+  bool is_interpreting() const { return interpreted_module_ == get_active_module(state_); }
 
  private:
   struct Worker {
@@ -52,7 +52,7 @@ class WorkerPool {
   std::vector<Worker> workers_;
   net::Timer expiry_timer_;
   net::Timer backoff_timer_;
-  bool is_interpreting_ = false;
+  std::optional<std::string> interpreted_module_;
   bool is_dispatch_scheduled_ = false;
 };
 

@@ -183,3 +183,18 @@ def test_retry_of_a_finalization_gets_its_result_from_a_member_of_another_releas
     assert send_finalization("rollback", rollback=True).status == 200
     assert send_finalization("finalize", rollback=True).json["error"]["code"] == "request_id_reused"
     assert send_finalization("rollback").json["error"]["code"] == "request_id_reused"
+
+
+def test_finalization_ends_the_interpreter_warning_of_an_idle_gateway(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    observer, _, erased_member = cluster.members
+    for member in cluster.members:
+        replace_program(member, NEW_PROGRAM, erase_disk=member is erased_member)
+    assert erased_member.send_command(make_pool_creation("volumes", 3)).status == 200
+
+    def has_warning():
+        return any(warning["code"] == "module_interpreted" for warning in observer.get_status()["health"])
+
+    wait_until(has_warning, "the warning")
+    assert finalize_upgrade(observer)["status"] == "applied"
+    wait_until(lambda: not has_warning(), "the end of the warning")
