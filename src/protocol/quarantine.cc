@@ -302,6 +302,18 @@ std::vector<Failure> read_failures(const std::filesystem::path& file) try {
   return {};
 }
 
+// Allocates blocks after the end of `file`, so that record_failure() also succeeds on a full file system. An error
+// must not prevent the start of the process.
+void reserve_failure_space(const std::filesystem::path& file) {
+  constexpr off_t kReservedBytes = 64 * sizeof(Failure);
+  struct stat status = {};
+  if (stat(file.c_str(), &status) == 0 && status.st_blocks * S_BLKSIZE >= status.st_size + kReservedBytes) return;
+  const int descriptor = open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  if (descriptor < 0) return;
+  std::ignore = fallocate(descriptor, FALLOC_FL_KEEP_SIZE, status.st_size, kReservedBytes);
+  close(descriptor);
+}
+
 Steps load_steps(const std::filesystem::path& file) {
   Steps steps;
   for (const Failure& failure : read_failures(file)) steps[static_cast<size_t>(failure.step)].add_failure(failure);
@@ -360,6 +372,7 @@ void (*inject_native_bug)(NativeStep, std::string_view, std::string_view) = null
 std::string_view get_name(NativeStep step) { return kStepNames.at(static_cast<size_t>(step)); }
 
 std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& file) {
+  reserve_failure_space(file);
   quarantine = new Quarantine{file, get_executable_time_ns(), load_steps(file)};  // Threads may outlive main().
   std::vector<QuarantinedInput> inputs;
   for (const StepFailures& failures : quarantine->steps) {

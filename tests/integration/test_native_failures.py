@@ -1,6 +1,7 @@
 """A committed record that makes native code fail is quarantined, and an operator can remove it."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 
@@ -9,6 +10,7 @@ import pytest
 from clustermap.subscriber import Subscriber
 from harness import BINARY_DIRECTORY, wait_until
 from harness.load import list_items
+from harness.power_loss import mount_loop_disk, requires_root
 from harness.stability import expect_stable_cluster, restart_cluster
 from harness.subscribers import create_daemon, grant_client
 from harness.upgrades import boot_and_fail_daemon, get_warning_codes
@@ -100,6 +102,24 @@ def test_stray_write_in_the_encoding_of_an_epoch_restarts_the_replica(create_clu
     cluster = create_cluster("clustermapd-faults", member_count=1)
     cluster.apply_command(make_fence("unchecked.epoch.stray_write"))
     wait_until(lambda: get_restart_count(cluster.members[0], "replica") == 2, "two restarts")
+
+
+@requires_root
+def test_record_is_quarantined_while_the_run_directory_is_full(create_cluster, tmp_path):
+    cluster = create_cluster("clustermapd-faults", member_count=1, start=False)
+    run_directory = cluster.members[0].directory / "run"
+    run_directory.mkdir()
+    with mount_loop_disk(run_directory, tmp_path / "run.img"), contextlib.ExitStack() as stack:
+        stack.callback(cluster.kill_nodes)
+        cluster.start()
+        with (run_directory / "filler").open("wb", buffering=0) as filler:
+            for block_bytes in (1 << 20, 1024, 1024):
+                with pytest.raises(OSError, match="No space left"):
+                    while True:
+                        filler.write(bytes(block_bytes))
+                os.fsync(filler.fileno())
+        cluster.apply_command(make_fence("unchecked.epoch.stray_write"))
+        wait_for_quarantine(cluster.members, "epoch", "stray_write")
 
 
 def test_snapshots_pause_until_the_record_is_removed_and_deltas_continue(cluster, tmp_path):
