@@ -9,7 +9,7 @@ namespace {
 
 // The value is a Client with only `grants`. The record exists only while the client is absent and has fences.
 std::string make_fence_pools_key(std::string_view client_name) {
-  return concatenate_text("s/fence-pools/", client_name);
+  return concatenate_text(kFencePoolsPrefix, client_name);
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 // The fences of a client's instances outlive the client. These functions keep them in the scope of its pools.
 namespace clustermap::module {
 
+inline constexpr std::string_view kFencePoolsPrefix = "s/fence-pools/";
+
 // A seek costs fuel for each deleted key that it passes, so this continues where its previous call ended.
 bool has_instance_fences(Transaction& transaction, std::string_view client_name);
 // Call directly before the fence with `key` is written.

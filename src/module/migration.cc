@@ -8,6 +8,7 @@
 #include "module/errors.h"
 #include "module/host_summary.h"
 #include "module/indexes.h"
+#include "module/instance_fences.h"
 #include "module/invariants.h"
 #include "module/preparation.h"
 #include "module/record_formats.h"
@@ -126,6 +127,17 @@ Status register_token_owner(Step& step, std::string_view key) {
   return register_owner(step.transaction, map::to_view(token->name()));
 }
 
+// The module of release 0.4 keeps the owner and the pools of a client's fences after its grant or its last fence.
+template <const std::string_view& kPrefix>
+Status prune_fence_scope(Step& step, std::string_view key) {
+  const std::string_view client_name = key.substr(kPrefix.size());
+  if (step.transaction.find_record(map::make_client_key(client_name)) ||
+      !step.transaction.seek_key(map::make_instance_blocklist_key(client_name, ""))) {
+    step.transaction.send_write(key, std::nullopt);
+  }
+  return {};
+}
+
 // The first byte of a key selects its section.
 constexpr Pass kPasses[] = {
     // A preparation runs these kPreparedPassCount passes. Their records are most of the map, and add to no total.
@@ -145,6 +157,8 @@ constexpr Pass kPasses[] = {
     {.prefix = kIndexPrefix, .migrate_key = prune_index_entry, .is_needed = has_stale_index_entries},
     {map::kFlagPrefix, prune_flag},
     {map::kTokenPrefix, register_token_owner},
+    {map::kFenceOwnerPrefix, prune_fence_scope<map::kFenceOwnerPrefix>},
+    {kFencePoolsPrefix, prune_fence_scope<kFencePoolsPrefix>},
 };
 constexpr size_t kPreparedPassCount = 4;
 

@@ -109,6 +109,28 @@ TEST_F(TokenScopeTest, TheFencesOfARevokedClientKeepTheirOwner) {
   EXPECT_EQ(fence_client("other", "vm-a", "blocklist.remove"), "forbidden client");
 }
 
+TEST_F(TokenScopeTest, AFinalizationDeletesTheFenceOwnersThatAnEarlierReleaseLeft) {
+  ASSERT_EQ(create_token("other"), "applied");
+  for (const char* name : {"granted", "revoked"}) {
+    ASSERT_EQ(grant_client("operator", name), "applied");
+    ASSERT_EQ(fence_client("operator", name), "applied");
+  }
+  ASSERT_EQ(revoke_client("operator", "revoked"), "applied");
+  const std::string pools(*map.records.find_record("s/fence-pools/revoked"));
+  for (const std::string name : {"granted", "lifted", "revoked"}) {
+    map.records.put_record("s/fence-owner/" + name, "other");
+    map.records.put_record("s/fence-pools/" + name, pools);
+  }
+  map.records = *map.migrate_records();
+  for (const std::string prefix : {"s/fence-owner/", "s/fence-pools/"}) {
+    EXPECT_FALSE(map.records.find_record(prefix + "granted"));
+    EXPECT_FALSE(map.records.find_record(prefix + "lifted"));
+    EXPECT_TRUE(map.records.find_record(prefix + "revoked"));
+  }
+  ASSERT_EQ(revoke_client("operator", "granted"), "applied");
+  EXPECT_EQ(fence_client("orchestrator", "granted", "blocklist.remove"), "applied");
+}
+
 TEST_F(TokenScopeTest, AnEnrollerCannotChangeTheRackOfAnAgent) {
   ASSERT_EQ(create_token("installer", {{"role", "enroller"}}), "applied");
   json command{{"type", "agent.add"}, {"host", "hypervisor"}, {"public_key", make_public_key(1)}, {"rack", "first"}};
