@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import shutil
 import signal
 
 import pytest
@@ -224,3 +225,19 @@ def test_warnings_and_lost_quorum_show_despite_flags_selection_and_scrolling(cre
     wait_for_text(browser, "error", "no contact with a majority")
     assert browser.execute_script("return scrollY") > 200
     assert browser.execute_script("return document.querySelector('#error').getBoundingClientRect().top") >= 0
+
+
+def test_paused_list_starts_at_the_first_epoch_of_a_restore(create_cluster, browser, tmp_path):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    cluster.run_program("backup", "save", "--config", member.config_file, tmp_path / "backup")
+    member.kill()
+    shutil.rmtree(member.data_directory)
+    cluster.run_program("backup", "restore", "--config", member.config_file, "--file", tmp_path / "backup")
+    cluster.start()
+    epoch = cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})["epoch"]
+    open_page(browser, cluster)
+    wait_for_text(browser, "epochs", str(epoch))
+    browser.find_element(By.ID, "pause").click()
+    wait_for_text(browser, "pause", "Resume")
+    assert browser.find_elements(By.CSS_SELECTOR, f'[data-key="epoch:{epoch}"]')

@@ -18,6 +18,7 @@ let hasSkippedFaults = false;
 // The newest epoch to list. While it is null, the list follows the cluster.
 let selectedEpoch = null;
 let newestListedEpoch = 0;
+let oldestRetainedEpoch = 1;
 let refreshTimer;
 let refreshCount = 0;
 
@@ -39,8 +40,10 @@ async function fetchOrThrow(target) {
 
 // A page ends early after large epochs.
 async function fetchEpochs() {
-  const since = selectedEpoch === null ? "" : `&since=${Math.max(1, selectedEpoch - EPOCH_COUNT + 1)}`;
-  const page = await fetchJson(`/v1/epochs?limit=${Math.min(EPOCH_COUNT, selectedEpoch ?? Infinity)}${since}`);
+  const limit = Math.max(1, Math.min(EPOCH_COUNT, (selectedEpoch ?? Infinity) + 1 - oldestRetainedEpoch));
+  const since = selectedEpoch === null ? "" : `&since=${selectedEpoch + 1 - limit}`;
+  const page = await fetchJson(`/v1/epochs?limit=${limit}${since}`);
+  oldestRetainedEpoch = page.oldest_epoch || oldestRetainedEpoch;
   const lastEpoch = Math.min(page.epoch, selectedEpoch ?? Infinity);
   for (let next = page; next.items?.length > 0 && Number(next.next_cursor) <= lastEpoch;) {
     next = await fetchJson(`/v1/epochs?cursor=${next.next_cursor}&limit=${lastEpoch + 1 - next.next_cursor}`);
