@@ -108,7 +108,7 @@ def _find_unready_cause(
         return f"not voting ({state})"
     if not status["quorum"]:
         return "no quorum"
-    restart_count = status["restart_counts"].get("relay", 0)
+    restart_count = status.get("restart_counts", {}).get("relay", 0)
     has_restarted = restart_count > relay_restart_counts.get(member["id"], restart_count)
     relay_restart_counts[member["id"]] = restart_count
     # Health reports a crash loop later than the settling window ends.
