@@ -1,5 +1,6 @@
 #include "logging.h"
 
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/cfg/helpers.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
@@ -44,6 +45,12 @@ bool is_logging_to_journal() {
          stream == fmt::format("{}:{}", status.st_dev, status.st_ino);
 }
 
+// libprotobuf's own handler blocks on standard error, and any peer can cause a message with invalid UTF-8.
+void log_protobuf_message(google::protobuf::LogLevel level, const char* file, int line, const std::string& message) {
+  spdlog::log(level == google::protobuf::LOGLEVEL_FATAL ? spdlog::level::critical : spdlog::level::debug,
+              "protobuf_message source={}:{} text={}", file, line, message);
+}
+
 }  // namespace
 
 void configure_logging(const std::string& role, MemberId member_id) {
@@ -55,6 +62,7 @@ void configure_logging(const std::string& role, MemberId member_id) {
   // A thread of the worker would be outside its seccomp filter.
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>(role, create_log_sink(/*may_start_thread=*/role != "worker")));
+  google::protobuf::SetLogHandler(log_protobuf_message);
   net::TlsContext::enable_logging();
   spdlog::set_formatter(std::move(formatter));
   if (const char* level = std::getenv("CLUSTERMAP_LOG_LEVEL")) spdlog::cfg::helpers::load_levels(level);

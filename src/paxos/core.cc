@@ -117,6 +117,7 @@ void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
       break;
     case pb::PaxosMessage::kPreVoteReply:
       if (follower != nullptr) follower->handle_pre_vote_reply(sender_id, message);
+      leader_monitor_.handle_pre_vote_reply(sender_id, message);
       break;
     case pb::PaxosMessage::kFetch:
       log_fetcher_.handle_fetch(sender_id, message);
@@ -143,6 +144,7 @@ void Core::dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message
   } else if (auto* follower = std::get_if<Follower>(&state_)) {
     if (message.has_accepted()) follower->handle_accepted(sender_id, message.accepted());
     if (message.has_prepare()) follower->handle_prepare();
+    if (message.has_accept()) leader_monitor_.handle_accept(message.accept());
     if (message.has_accept() && !follower->handle_accept(message)) halt(sender_id);
     if (message.has_transfer()) start_election();
   }
@@ -166,7 +168,7 @@ void Core::answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message) 
   pb::PaxosMessage::PreVoteReply& reply = *context_.queue_message(sender_id).mutable_pre_vote_reply();
   reply.set_nonce(message.pre_vote().nonce());
   const auto* candidate = std::get_if<Candidate>(&state_);
-  reply.set_granted((follower != nullptr && follower->can_grant_pre_vote()) ||
+  reply.set_granted((follower != nullptr && (follower->can_grant_pre_vote() || leader_monitor_.is_leader_overdue())) ||
                     (candidate != nullptr && candidate->can_grant_pre_vote()));
 }
 
@@ -278,9 +280,10 @@ void Core::advance_role() {
     context_.is_recovering = false;
     state_.emplace<Follower>(context_, Duration::zero());
   }
+  leader_monitor_.poll_progress(get_state() == State::kFollower && get_leader_id() != 0);
   if (auto* follower = std::get_if<Follower>(&state_)) {
     follower->send_messages();
-    if (follower->has_won_pre_vote()) start_election();
+    if (follower->has_won_pre_vote() || leader_monitor_.has_won_pre_vote()) start_election();
   }
   if (auto* candidate = std::get_if<Candidate>(&state_)) {
     const bool has_own_log = get_proposer_id(context_.get_log().get_last_position().ballot()) == context_.member_id;

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "paxos/follower.h"
 #include "paxos/leader.h"
+#include "paxos/leader_monitor.h"
 #include "paxos/log_fetcher.h"
 #include "paxos/recovery.h"
 #include "paxos/types.h"
@@ -151,6 +152,7 @@ class Core {
 
   Context context_;
   LogFetcher log_fetcher_{context_};
+  LeaderMonitor leader_monitor_{context_};
   ReadTracker read_tracker_{context_};
   uint64_t run_id_;
   LogIndex delivered_index_;

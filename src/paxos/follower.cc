@@ -144,6 +144,7 @@ void Follower::send_messages() {
     reply_time_ = context_.now;
     is_reply_due_ = false;
     reply_.set_durable_index(durable_index);
+    reply_.set_send_time_ms(context_.now / std::chrono::milliseconds(1));
     reply_.set_takes_tentative_entries(true);
     reply_.set_counts_votes(can_learn_from_followers() && reaches_follower_majority());
     *context_.queue_message(get_proposer_id()).mutable_accepted() = reply_;

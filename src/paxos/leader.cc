@@ -152,6 +152,7 @@ void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message
   Progress& progress = follower->second;
   const pb::PaxosMessage::Accepted& accepted = message.accepted();
   progress.reply_time = context_.now;
+  progress.send_time_ms = accepted.send_time_ms();
   progress.takes_tentative_entries = accepted.takes_tentative_entries();
   progress.counts_votes = accepted.counts_votes();
   if (accepted.durable_index() > progress.durable_index) {
@@ -277,6 +278,7 @@ void Leader::send_accepts(MemberId follower_id, Progress& progress) {
         log.make_segment(progress.sent_index, can_send_entries() ? context_.settings.max_message_bytes : 0);
     accept.set_shares_votes(true);
     accept.set_is_late_voter(progress.is_late_voter);
+    if (is_responsive(follower_id)) accept.set_echoed_time_ms(progress.send_time_ms);
     accept.set_generation(progress.generation);
     accept.set_heartbeat_round(heartbeat_round_);
     progress.sent_index += accept.segment().entries_size();

@@ -46,6 +46,7 @@ class Leader {
     uint64_t generation = 0;
     uint64_t sent_round = 0;
     uint64_t acknowledged_round = 0;
+    uint64_t send_time_ms = 0;  // Of the last Accepted.
     Duration reply_time = kDistantPast;
   };
 

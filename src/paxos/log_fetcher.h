@@ -22,6 +22,18 @@ class LogFetcher {
   void handle_disconnection(MemberId peer_id);
 
  private:
+  struct Probe {
+    MemberId peer_id = 0;
+    Duration request_time = kDistantPast;
+    bool has_succeeded = false;
+  };
+
+  pb::PaxosMessage::Fetch& queue_fetch(MemberId peer_id);
+  bool is_window_arriving() const;
+  // If a segment is slow, tests once whether another peer with the source's log is faster. The slow link may be this
+  // member's, so that peer is asked for no whole window.
+  void probe_other_source();
+
   Context& context_;
   Ballot min_ballot_ = 0;
   MemberId source_id_ = 0;
@@ -30,6 +42,9 @@ class LogFetcher {
   Duration partial_reply_time_ = kDistantPast;  // When bytes of the requested window last arrived.
   uint64_t nonce_ = 0;  // Changes with every merged window, so that a duplicate reply causes no further request.
   pb::PaxosPosition cursor_;
+  Duration segment_start_time_{};  // Of the wait for the next segment.
+  Duration last_fetch_time_{};     // When a window was last requested or arriving.
+  Probe probe_;
 };
 
 }  // namespace clustermap::paxos

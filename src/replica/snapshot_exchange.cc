@@ -87,6 +87,7 @@ paxos::LogIndex SnapshotExchange::get_releasable_index() const {
 
 MemberId SnapshotExchange::select_sender(MemberId preferred_id) const {
   const auto has_refused = [this](MemberId peer_id) {
+    if (download_ && download_->silent_sender_ids.contains(peer_id)) return true;
     return refusal_times_.contains(peer_id) && context_.now - refusal_times_.at(peer_id) < kRefusalLifetime;
   };
   if (!has_refused(preferred_id)) return preferred_id;
@@ -104,6 +105,7 @@ MemberId SnapshotExchange::select_sender(MemberId preferred_id) const {
 void SnapshotExchange::handle_refusal(MemberId sender_id) {
   if (!download_ || download_->sender_id != sender_id) return;
   refusal_times_[sender_id] = context_.now;
+  if (select_sender(sender_id) == 0) download_->silent_sender_ids.clear();
   download_->sender_id = download_->next_sender_id = select_sender(sender_id);
   download_->timer.cancel_request();
   if (download_->sender_id == 0) download_.reset();
@@ -129,7 +131,7 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
   if (!download_) return backfill_.handle_partial_message(sender_id);
   if (sender_id != download_->sender_id || !download_->timer.is_waiting()) return;
   download_->timer.record_partial_message(context_.now);
-  download_->activity_time = context_.now;
+  download_->activity_time = download_->silence_start_time = context_.now;
 }
 
 std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(MemberId sender_id,
@@ -180,8 +182,25 @@ void SnapshotExchange::continue_transfers(size_t unwritten_bytes, bool is_public
   }
 }
 
+void SnapshotExchange::replace_silent_sender() {
+  const MemberId silent_id = std::exchange(download_->sender_id, download_->next_sender_id);
+  if (download_->sender_id != silent_id || context_.now - download_->silence_start_time < download_->sender_timeout)
+    return;
+  download_->silent_sender_ids.insert(silent_id);
+  const MemberId sender_id = select_sender(silent_id);
+  // A peer with an earlier ballot may have missed a restore.
+  if (sender_id == 0 || (!has_state() && get_last_ballot(sender_id) < get_last_ballot(silent_id)))
+    return download_->silent_sender_ids.clear();
+  spdlog::warn("snapshot_sender_replaced silent_id={} sender_id={}", silent_id, sender_id);
+  download_->sender_id = download_->next_sender_id = sender_id;
+  download_->sender_timeout *= 2;
+}
+
 void SnapshotExchange::request_chunk() {
-  if (download_->timer.is_silent(context_.now)) download_->sender_id = download_->next_sender_id;
+  const MemberId previous_sender_id = download_->sender_id;
+  if (download_->timer.is_silent(context_.now)) replace_silent_sender();
+  if (!download_->timer.is_waiting() || download_->sender_id != previous_sender_id)
+    download_->silence_start_time = context_.now;
   download_->timer.record_request(context_.now);
   download_->keepalive_time = context_.now;
   pb::PeerMessage message;

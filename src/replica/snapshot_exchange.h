@@ -1,6 +1,7 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "replica/history_backfill.h"
 #include "store/transfer.h"
@@ -52,14 +53,21 @@ class SnapshotExchange {
     MemberId next_sender_id = 0;  // Takes over if the sender is silent.
     Duration activity_time{};     // Of the last demand for a snapshot, or of the last bytes from the sender.
     Duration keepalive_time{};
+    Duration silence_start_time{};  // Of the open request, or of the last bytes from the sender after it.
+    // Doubles with each replaced sender, because the next one starts the map again and may be as slow.
+    Duration sender_timeout = std::chrono::seconds(5);
+    std::set<MemberId> silent_sender_ids{};
     ChunkTimer timer{};
     ChunkAssembler assembler{};
   };
 
   bool has_state() const { return store_.get_state().applied_index() > 0; }
   paxos::Ballot get_last_ballot(MemberId peer_id) const { return context_.core.get_peer_status(peer_id).last_ballot; }
-  // Returns `preferred_id` unless it has refused recently, and otherwise the most advanced peer that has not, or 0.
+  // Returns `preferred_id` unless it has refused recently or was replaced as silent, and otherwise the most advanced
+  // other peer, or 0.
   MemberId select_sender(MemberId preferred_id) const;
+  // A sender whose disk hangs still answers the core, which therefore keeps proposing it.
+  void replace_silent_sender();
   void send_chunk(MemberId receiver_id, const pb::TransferRequest& request);
   void request_chunk();
   // All bytes that were ever appended to the commands and the epochs, which approximates those of the log.

@@ -4,7 +4,10 @@ import contextlib
 import os
 import signal
 
+import pytest
+
 from harness import wait_until
+from harness.subscribers import Credentials, SignedConnection
 
 
 def test_roles_restart_and_serve_while_the_log_is_blocked(create_cluster):
@@ -37,3 +40,16 @@ def test_roles_restart_and_serve_while_the_log_is_blocked(create_cluster):
         member.log_file.unlink()
         member.log_file.write_bytes(received)
         os.close(descriptor)
+
+
+def test_invalid_utf8_in_a_hello_does_not_bypass_the_log_queue(create_cluster, monkeypatch):
+    cluster = create_cluster(member_count=1)
+    member = cluster.members[0]
+    connection = wait_until(lambda: SignedConnection(cluster, member.subscriber_port), "the relay")
+    send_frame = connection.send_frame
+    monkeypatch.setattr(connection, "send_frame", lambda payload: send_frame(payload.replace(b"cafe", b"caf\xe9")))
+    connection.send_hello(Credentials(os.urandom(32), client_name="cafe"))
+    with pytest.raises(ConnectionError):
+        while True:
+            connection.receive_event()
+    assert [line for line in member.log_file.read_text().splitlines() if not line.startswith("{")] == []

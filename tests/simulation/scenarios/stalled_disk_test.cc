@@ -97,6 +97,21 @@ TEST_P(StalledDisk, SteadilySlowDisksDoNotCountAsStalled) {
   EXPECT_TRUE(request.result);
 }
 
+TEST_P(StalledDisk, SteadilySlowDisksAndACutLinkCauseNoElection) {
+  cluster.get_network().set_pair_state(followers[2]->get_id(), followers[3]->get_id(), LinkState::kDropping);
+  run_command(*leader, make_member_command(pb::Command::TRANSFER_LEADER, followers[2]->get_id()));
+  scheduler.run_for(1s);
+  ASSERT_EQ(cluster.find_leader(), followers[2]);
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(4s);
+  set_sync_latency(2, 2s);
+  const uint64_t election_count = count_elections();
+  for (int step = 0; step < 60; ++step) {
+    client.submit_command(*leader, make_map_command("t/0"));
+    scheduler.run_for(step < 3 ? 10s : 500ms);
+  }
+  EXPECT_EQ(count_elections(), election_count);
+}
+
 TEST_P(StalledDisk, RemovalNeedsOneProbe) {
   for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(1s);
   scheduler.run_for(10s);
@@ -128,6 +143,30 @@ TEST_P(StalledDisk, NewWritesAreRefusedWhileAMajorityStalls) {
   for (Machine* member : {leader, followers[3]}) EXPECT_FALSE(run_command(*member, make_map_command("t/1")).result);
   set_sync_latency(3, 1ms);
   EXPECT_TRUE(wait_for_write(30s));
+}
+
+TEST(StalledSender, RestartedMajorityDownloadsTheSnapshotFromAnotherPeer) {
+  spdlog::set_level(spdlog::level::off);
+  Scheduler scheduler(0);
+  ClusterOptions options;
+  options.settings.paxos.retained_bytes = 1000;
+  Cluster cluster(scheduler, options);
+  Client client(cluster);
+  const std::vector<Machine*> machines = cluster.get_machines();
+  ASSERT_TRUE(client.wait_for_write(machines, 1s));
+  scheduler.run_for(500ms);
+  machines[4]->crash_process(/*closes_connections=*/true);
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(client.wait_for_write({machines[2]}, 5s));
+  scheduler.run_for(500ms);
+  for (int index = 1; index < 4; ++index) machines[index]->crash_process(/*closes_connections=*/true);
+  machines[0]->set_sync_latency(600s);
+  machines[0]->set_history_read_latency(600s);
+  scheduler.run_for(2s);
+  for (int index = 4; index > 1; --index) {
+    machines[index]->start_process();
+    scheduler.run_for(500ms);
+  }
+  EXPECT_TRUE(client.wait_for_write({machines[2]}, 20s));
 }
 
 }  // namespace
