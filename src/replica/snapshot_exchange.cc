@@ -142,6 +142,11 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
   download_->timer.record_chunk(context_.now, chunk.ByteSizeLong());
   download_->activity_time = context_.now;
   if (!is_complete) return std::nullopt;
+  // A sender that has lost its disk has no history, and must not be recorded as the origin of this one.
+  if (chunk.has_state() && chunk.state().applied_index() == 0) {
+    download_.reset();
+    return std::nullopt;
+  }
   // Without a state, the request has no chain hash by which the sender could detect another history.
   // A sender of release 0.4 does not identify its history, so only that sender may continue.
   const uint64_t origin_id = chunk.has_restored_pool_id() ? chunk.restored_pool_id() : uint64_t{sender_id} << 32;
