@@ -15,6 +15,10 @@ applied batch belongs to a file that has succeeded.
 Adding the first command's digest to the key was rejected: generated files often begin alike, and an edit of that line would
 repeat every batch.
 
+A model testing this fix found that batches that were never applied counted too. After a refused import of a file's first lines,
+the file resumed that one, and a revoked client was back. The earliest applied batch now decides, and then the number of applied
+commands: `test_rerun_resumes_the_import_that_has_applied_its_first_batch`.
+
 **Cost.** Each batch is encoded once more. The two small files of an abandoned import, or of one whose applied lines were
 edited, stay. A file that has a whole batch of an incomplete import from its path, at the same position, still skips that batch.
 

@@ -334,3 +334,39 @@ def test_record_that_the_file_deletes_indirectly_or_that_expires_is_not_missing(
     ctl.run_command(command)
     wait_until(lambda: not ctl.get_json("blocklist list --client expiring")["items"], "the expiry of the fence")
     assert ctl.get_json(command)["resumed_count"] == len(commands)
+
+
+@pytest.mark.parametrize("shares_later_batches", [False, True])
+def test_rerun_resumes_the_import_that_has_applied_its_first_batch(ctl, tmp_path, prefix, shares_later_batches):
+    commands = [*make_attributes(prefix, 2), *make_attributes(f"{prefix}-footer", 4)]
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands[:2], UNSAFE_COMMAND])} --batch-size 2", 4)
+    if shares_later_batches:
+        other_commands = [*make_attributes(prefix, 2, "other"), *commands[2:], UNSAFE_COMMAND]
+        ctl.run_command(f"import {write_commands(tmp_path, other_commands)} --batch-size 2", 4)
+    else:
+        (tmp_path / "token").write_text(create_token(ctl.cluster, prefix, "reader"))
+        ctl.run_command(f"import {write_commands(tmp_path, commands[:1])} --token-file {tmp_path / 'token'}", 3)
+    overwrite_attributes(ctl, prefix, 2)
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 2
+
+
+@pytest.mark.parametrize("has_other_principal", [False, True])
+def test_age_of_an_expired_fence_counts_from_its_own_batch(ctl, tmp_path, prefix, has_other_principal):
+    daemon_id = 54 + has_other_principal
+    commands = [
+        {"type": "daemon.create", "id": daemon_id, "host": "h", "rack": "r", "weight": 1},
+        {"type": "blocklist.add", "client": prefix, "instance_id": 1, "ttl_seconds": 1},
+    ]
+    options = "--batch-size 2" + f" --request-id {prefix}" * has_other_principal
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} {options}", 4)
+    wait_until(lambda: not ctl.get_json(f"blocklist list --client {prefix}")["items"], "the expiry of the fence")
+    environment = {}
+    if has_other_principal:
+        (tmp_path / "token").write_text(create_token(ctl.cluster, prefix, "admin"))
+        options, environment = f"{options} --token-file {tmp_path / 'token'}", {"XDG_STATE_HOME": str(tmp_path)}
+    else:
+        # The rerun sends the first batch again, with only this daemon.
+        ctl.run_command(f"daemon remove {daemon_id} --yes --force")
+    path = write_commands(tmp_path, [*commands, *make_attributes(prefix, 1)])
+    assert ctl.get_json(f"import {path} {options}", env=environment)["resumed_count"] == 1 + has_other_principal

@@ -50,8 +50,7 @@ def import_file(invocation: Invocation) -> Any:
                 summary |= _apply_batches(invocation, batches, progress, log, inventory, submissions)
         missing_records = []
         if summary["resumed_count"]:
-            first_log_index = min(log.indexes_by_prefix.values(), default=0)
-            missing_records = list_missing_records(invocation.client, commands, first_log_index)
+            missing_records = list_missing_records(invocation.client, commands, progress.find_first_log_index())
         log.is_complete = not missing_records
     if not missing_records:
         return summary

@@ -34,11 +34,10 @@ class ImportLog:
         self.import_id = import_id
         self.is_new = is_new
         self.is_complete = False
-        text = self._read_text()
-        self.indexes_by_prefix = {prefix: int(index) for prefix, index in re.findall(r"applied (\S+) (\d+)\n", text)}
-        match = re.search(r"sent ([\w-]+) (\d+)\n\Z", text, re.ASCII)
+        match = re.search(r"sent ([\w-]+) (\d+)\n\Z", self._read_text(), re.ASCII)
         self.unresolved_request_id = match[1] if match else None
         self.unresolved_since_index = int(match[2]) if match else 0
+        self.indexes_by_prefix = dict(self._read_applications())
 
     def begin_batch(self, batch: Batch) -> None:
         """The following submissions are those of `batch`."""
@@ -52,23 +51,35 @@ class ImportLog:
         self._append_line(f"applied {request_id_prefix} {log_index}")
 
     def record_completion(self) -> None:
-        for prefix, is_in_file in self.match_batches().items():
-            if is_in_file:
+        for prefix, command_range in self.match_batches().items():
+            if command_range:
                 self._append_line(f"completed {prefix}")
 
-    def match_batches(self) -> dict[str, bool]:
-        """For the request id prefix of each batch that is sent and not completed, tells whether this file has it."""
+    def match_batches(self) -> dict[str, range]:
+        """By request id prefix, the range of each batch that is sent and not completed; empty if this file lacks it."""
         text = self._read_text()
         completed_prefixes = set(re.findall(r"completed (\S+)\n", text))
         return {
-            prefix: _compute_digest(self._commands[int(start):int(end)]) == digest
+            prefix: self._match_range(int(start), int(end), digest)
             for start, end, digest, prefix in re.findall(r"batch (\d+) (\d+) (\w+)\nsent (\S+)-\d+ ", text)
             if prefix not in completed_prefixes
         }
 
     def has_progress(self) -> bool:
         """True if a batch is applied and not completed."""
-        return not self.match_batches().keys().isdisjoint(re.findall(r"applied (\S+) ", self._read_text()))
+        return not self.match_batches().keys().isdisjoint(dict(self._read_applications()))
+
+    def compute_rank(self) -> tuple[int, ...]:
+        """Orders the logs that this file may resume. Empty if the file has no batch of this one."""
+        ranges_by_prefix = self.match_batches()
+        matches = {prefix: match for prefix, match in ranges_by_prefix.items() if match}
+        applied_ranges = [match for prefix, match in matches.items() if prefix in self.indexes_by_prefix]
+        first_index = min((match.start for match in applied_ranges), default=len(self._commands))
+        return (-first_index, sum(map(len, applied_ranges)), len(matches), -len(ranges_by_prefix)) if matches else ()
+
+    def read_first_log_index(self) -> int:
+        """Returns 0 if no batch is applied."""
+        return min((log_index for _, log_index in self._read_applications()), default=0)
 
     def try_lock(self, open_files: contextlib.ExitStack) -> bool:
         """Returns False if another process has the lock. It ends with `open_files`."""
@@ -77,6 +88,12 @@ class ImportLog:
         except OSError as error:
             return not isinstance(error, BlockingIOError)
         return True
+
+    def _match_range(self, start: int, end: int, digest: str) -> range:
+        return range(start, end) if _compute_digest(self._commands[start:end]) == digest else range(0)
+
+    def _read_applications(self) -> list[tuple[str, int]]:
+        return [(prefix, int(index)) for prefix, index in re.findall(r"applied (\S+) (\d+)\n", self._read_text())]
 
     def _read_text(self) -> str:
         with contextlib.suppress(OSError), open(self.path, encoding="ascii", errors="replace") as file:
@@ -91,8 +108,7 @@ class ImportLog:
 
 def _select_link(logs_by_link: dict[str, ImportLog], open_files: contextlib.ExitStack) -> str | None:
     """Returns the link of the import that this file resumes. Unrelated files may have one path, such as "-"."""
-    matches_by_link = {link: list(log.match_batches().values()) for link, log in logs_by_link.items()}
-    if ranks := [(sum(matches), -len(matches), link) for link, matches in matches_by_link.items() if any(matches)]:
+    if ranks := [(rank, link) for link, log in logs_by_link.items() if (rank := log.compute_rank())]:
         link_path = max(ranks)[-1]
         logs_by_link[link_path].try_lock(open_files)
         return link_path

@@ -46,6 +46,7 @@ class ImportProgress:
         self._applied_epochs: dict[Batch, int | None] = {}
         self._last_log_index = 0  # Of a result that precedes the next submission.
         self._has_checkpoints = True
+        self._has_unlogged_batches = False  # Only the checkpoint shows that they are applied.
         self._checked_index = 0  # Without checkpoints: every applied batch up to it is known.
 
     def plan_batches(self, batch_size: int) -> list[Batch]:
@@ -70,6 +71,10 @@ class ImportProgress:
             )
             self._applied_epochs[batch] = next(filter(None, epochs), None)
         return self._applied_epochs.get(batch)
+
+    def find_first_log_index(self) -> int:
+        """Returns the log index of the earliest applied batch, or 0 if it is unknown."""
+        return 0 if self._has_unlogged_batches else self._log.read_first_log_index()
 
     def submit_batch(self, batch: Batch, command: Any) -> Any:
         """`command` has those of the batch's entries that are still to be applied."""
@@ -132,6 +137,7 @@ class ImportProgress:
         """Extends `batches` to the checkpoint, and takes all up to it as applied."""
         if not (applied_count := self._checkpoint.applied_count):
             return
+        self._has_unlogged_batches |= applied_count > (_get_end(batches) if batches else 0)
         for batch in self.splitter.iterate_batches(batches[-1] if batches else None, MAX_BATCH_SIZE):
             if batch.start < applied_count:
                 batches.append(batch._replace(end=min(batch.end, applied_count)))
