@@ -11,6 +11,10 @@ while the read barriers of waiting requests pass.
 **Fix.** It keeps the last time on which a majority agreed, and counts on by the boot clock, which a correction of the wall clock does
 not move. The time is never below the known lower bound. A member with quorum and without a time answers 503.
 
+**A second route.** A model testing this fix found that a gateway that starts in a bare majority with a slow clock has no agreed
+time, so a pause had the same effect. With quorum it now keeps the upper bound of its replica's status. The test is
+`test_paused_gateway_without_a_certain_time_accepts_no_expired_token`.
+
 **Limit.** A member that starts without quorum has only its own clock, and marks its answers as stale.
 
 **Test.** The end of `test_wrong_clock_neither_shortens_nor_keeps_a_token`.

@@ -49,7 +49,7 @@ class ReplicaClient {
   // establish that, so a slow link or a pause of this process cannot hide it.
   bool is_stale() const;
   // Unix time by the clocks of a majority, as in the timestamps of commands. While stale, it counts on from the last
-  // certain time, or is this machine's if there was none.
+  // certain time. Without one and without quorum, it is this machine's.
   int64_t get_cluster_time_ms() const;
   // Whether get_cluster_time_ms(), an upper bound, is close to the lower bound in the status.
   bool is_time_certain() const;

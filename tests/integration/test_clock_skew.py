@@ -1,6 +1,8 @@
 """A member whose wall clock is wrong."""
 
+import contextlib
 import hashlib
+import http.client
 import json
 import time
 
@@ -128,3 +130,27 @@ def test_disputed_clock_refuses_exactly_the_lifetimes_of_tokens(member_with_disp
 def test_disputed_clock_rejects_no_rotation_of_a_valid_token(member_with_disputed_clock):
     rotation = {"type": "token.rotate", "name": "expiring", "token_sha256": "3" * 64}
     assert member_with_disputed_clock.send_command(rotation).status == 503
+
+
+def test_paused_gateway_without_a_certain_time_accepts_no_expired_token(create_cluster):
+    cluster = create_cluster(member_count=3)
+    token = {"type": "token.create", "name": "expired", "role": "admin", "ttl_seconds": 1}
+    cluster.apply_command(token | {"token_sha256": hashlib.sha256(b"expired").hexdigest()})
+    correct, skewed, stopped = cluster.members
+    wait_until(lambda: correct.get("/v1/pools", token="expired").status == 401, "the expiry")
+    stopped.terminate()
+    shift_clock(skewed, -7200)
+    wait_for_warning(skewed, "clock_skew")
+    wait_until(lambda: skewed.get("/readyz").status == 200, "quorum")
+
+    # On an open connection, the gateway authenticates the command before its next read barrier has passed.
+    connection = http.client.HTTPSConnection("127.0.0.1", skewed.https_port, context=cluster.tls_context, timeout=60)
+    headers = {"Authorization": "Bearer expired"}
+    with contextlib.closing(connection):
+        connection.request("GET", "/readyz")
+        connection.getresponse().read()
+        with pause_process(skewed, "gateway"):
+            body = json.dumps({"type": "flag.set", "flag": "noout", "scope": "cluster"})
+            connection.request("POST", "/v1/commands", body, headers)
+            time.sleep(2.5)
+        assert json.load(connection.getresponse())["status"] == "refused"
