@@ -7,9 +7,10 @@ other's daemons as pending.
 
 **Cause.** A replica sent its roles' messages only over the direct link to the other member.
 
-**Fix.** It sends them through the leader while that member is unreachable. This also covers the check of features, which had
-[its own rule](silent-relay-counted-as-empty.md) and answered 503. That rule is gone, and its test now expects the exact refusal.
+**Fix.** It sends them through the leader while that member is unreachable. This also covers the check of features, whose
+test now expects the exact refusal. [Its own rule](silent-relay-counted-as-empty.md), a 503, remains for a follower of 0.4.
 
-**Limit.** A leader of 0.4 drops such messages, and a follower of 0.4 sends none.
+**Limit.** A leader of 0.4 drops such messages, and a follower of 0.4 sends none, so such barriers still fail during an
+upgrade. One at the leader succeeds. The barrier's test with a follower of 0.4 is expected to fail.
 
-**Tests.** The two tests of "a member that only the leader reaches" in `tests/integration/test_silent_roles.py`.
+**Tests.** The tests of a "member that only the leader reaches" in `tests/integration/test_silent_roles.py`.

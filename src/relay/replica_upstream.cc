@@ -175,6 +175,10 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
     answer.set_feature_gap((query.required_features() & ~kSupportedFeatures) != 0
                                ? "a member's relay lacks the feature"
                                : publisher_.get_sessions().describe_feature_gap(query.required_features()));
+    for (const pb::ReplicaStatus::Member& member : replica_.get_status().members()) {
+      if (member.reachable() && replica_.get_status().leader_id() == get_member_id())
+        answer.add_leader_reachable_ids(member.id());
+    }
   }
   if (!query.has_metrics()) return answer;
 

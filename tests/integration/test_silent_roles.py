@@ -5,12 +5,16 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from clustermap.peering import DaemonProcess
 from clustermap.subscriber import Credentials, Subscriber
 from harness import wait_until
+from harness.known_issues import check_promise, mark_known_issue
 from harness.signed_hello import hash_name, send_relay_hello
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
-from harness.upgrades import finalize_upgrade, replace_program
+from harness.upgrades import finalize_upgrade, replace_program, transfer_leadership
+from test_restore_limits import requires_release, select_release
 
 
 @contextlib.contextmanager
@@ -103,8 +107,36 @@ def test_feature_check_asks_a_member_that_only_the_leader_reaches(create_cluster
         assert "vm" in answer["error"]["message"]
 
 
-def test_barrier_counts_the_daemons_of_a_member_that_only_the_leader_reaches(create_cluster):
-    cluster = create_cluster(member_count=3)
+def start_with_old_follower(create_cluster):
+    """The first member leads, and the last runs the previous release."""
+    cluster = create_cluster(member_count=3, start=False)
+    for member in cluster.members:
+        select_release(member)
+    cluster.start()
+    for member in cluster.members[:2]:
+        replace_program(member, "clustermapd")
+    transfer_leadership(cluster.members[0])
+    return cluster
+
+
+@requires_release
+def test_feature_check_waits_for_an_old_member_that_only_the_leader_reaches(create_cluster):
+    cluster = start_with_old_follower(create_cluster)
+    leader, observer, member = cluster.members
+    with contextlib.closing(send_hello(cluster, member.subscriber_port, grant_client(cluster, "vm"), features=0)):
+        wait_until(lambda: leader.get("/v1/sessions?client=vm").json["items"], "the session")
+        cut_link(observer, member)
+        # Each check takes 3 s, so these outlast the wait for a member that has failed.
+        for _ in range(5):
+            assert observer.send_command({"type": "feature.require", "feature": "acting_sets"}).status == 503
+
+
+OLD_FOLLOWER_MARKS = [requires_release, mark_known_issue("a follower of 0.4 does not answer through the leader")]
+
+
+@pytest.mark.parametrize("has_old_follower", [False, pytest.param(True, marks=OLD_FOLLOWER_MARKS)])
+def test_barrier_counts_the_daemons_of_a_member_that_only_the_leader_reaches(create_cluster, has_old_follower):
+    cluster = start_with_old_follower(create_cluster) if has_old_follower else create_cluster(member_count=3)
     leader = cluster.wait_for_leader()
     observer, member = (follower for follower in cluster.members if follower is not leader)
     credentials = Credentials(create_daemon(cluster, 0).private_key, daemon_id=0)
@@ -127,8 +159,8 @@ def test_barrier_counts_the_daemons_of_a_member_that_only_the_leader_reaches(cre
             epoch = cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})["epoch"]
             barrier = executor.submit(observer.get, f"/v1/barrier?epoch={epoch}&timeout_ms=8000")
             receive_updates_until(barrier.done, "the barrier's answer")
-        assert barrier.result().status == 200
         assert leader.get("/v1/daemons?up=true").json["items"]
+        check_promise(barrier.result().status == 200, "the barrier succeeds")
 
 
 def test_finalization_after_a_gateways_restart_is_refused_for_an_outdated_relay(create_cluster):

@@ -115,7 +115,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
   }
 
   void perform_effect(CommandAdmission::FindFeatureGap& effect) {
-    find_feature_gap(services_.relays, exchange_->caller.principal, effect.features,
+    find_feature_gap(services_.relays, services_.replica, exchange_->caller.principal, effect.features,
                      [this, owner = shared_from_this()](const Result<std::string>& gap) {
                        dispatch_effect(admission_.handle_feature_gap(gap));
                      });
