@@ -25,6 +25,8 @@ using namespace std::chrono_literals;
 constexpr itimerval kCpuLimit{.it_value = {.tv_sec = 10}};
 constexpr auto kExitCheckInterval = 100ms;
 constexpr int kStallCheckCount = 3;
+// For each kExitCheckInterval. A child that waits for a lock of tcmalloc wakes up to poll it.
+constexpr auto kMaxIdleCpuTime = 2ms;
 // fork() takes up to 150 ms for each GiB of the application.
 constexpr auto kForkTimeout = 10s;
 
@@ -127,8 +129,8 @@ void CrashGuard::schedule_exit_check() {
       const pid_t result = waitpid(child->process_id, &child->exit_status, WNOHANG);
       if (result > 0 || (result < 0 && errno == ECHILD)) {
         finish_child(child);
-      } else if (child->stall_detector.count_idle_checks(child->process_id, child->may_inherit_locks) >=
-                 kStallCheckCount) {
+      } else if (child->stall_detector.count_idle_checks(child->process_id, child->may_inherit_locks,
+                                                         kMaxIdleCpuTime) >= kStallCheckCount) {
         replace_stalled_child(child);
       }
     }

@@ -87,6 +87,20 @@ TEST(CrashGuardDeathTest, ATrialThatNeedsABlockedForkHandlerTimesOut) {
   EXPECT_EXIT(run_stalling_trial_under_mutex(), testing::ExitedWithCode(0), "");
 }
 
+// Exits with 0 if a trial succeeds although its step polls an inherited lock, as tcmalloc does.
+[[noreturn]] void run_trial_with_polled_lock() {
+  alarm(30);
+  std::ignore = make_step_with_inherited_lock();
+  const auto poll_lock = [] {
+    while (!allocator_mutex.try_lock()) usleep(20'000);
+  };
+  _exit(run_trial(poll_lock, /*passes_without_fork=*/false) ? 0 : 1);
+}
+
+TEST(CrashGuardDeathTest, AChildThatPollsAnInheritedLockIsReplaced) {
+  EXPECT_EXIT(run_trial_with_polled_lock(), testing::ExitedWithCode(0), "");
+}
+
 // Exits with 0 if a trial succeeds although a child of the application holds its pipe.
 [[noreturn]] void run_trial_with_concurrent_fork() {
   alarm(30);
