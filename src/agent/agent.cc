@@ -160,7 +160,7 @@ class Agent final : Environment, client::SessionListener {
   bool is_failing() const { return indexer_.get_state() == client::EpochIndexer::State::kFailed; }
   bool lacks_resources() const { return is_failing() && indexer_.get_error().code == ErrorCode::kIoError; }
 
-  // Whether the newest map has a record that has ended the agent. Nullopt if it has failed on none.
+  // Whether the newest map has a record that has ended the agent. Nullopt if that is unknown.
   std::optional<bool> has_crashing_record() const {
     const std::optional<bool> result = has_failed_record(NativeStep::kIndex, indexer_.get_newest_records());
     return has_thrown_on_record_ ? result.value_or(false) : result;
@@ -203,7 +203,8 @@ class Agent final : Environment, client::SessionListener {
           {releases_subscribers ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable, indexer_.get_error().message});
     } else {
       store_.set_failing(true);
-      has_thrown_on_record_ = true;
+      // The exception for a quarantined record stands for a crash.
+      has_thrown_on_record_ = has_failed_record(NativeStep::kIndex, indexer_.get_newest_records()) != true;
       if (lacked_resources) start_service_if_ready();
     }
     spdlog::error("index_failed reason={}", indexer_.get_error().message);

@@ -395,10 +395,14 @@ bool is_quarantined(NativeStep step, std::string_view key, std::string_view valu
 
 std::optional<bool> has_failed_record(NativeStep step, const RecordReader& records) {
   if (quarantine == nullptr || get_failures(step).get_single_failures().empty()) return std::nullopt;
-  return std::ranges::any_of(get_failures(step).get_single_failures(), [&](const Failure& failure) {
+  std::optional<bool> result = false;
+  for (const Failure& failure : get_failures(step).get_single_failures()) {
     const auto value = records.find_record(failure.get_key());
-    return value && hash_record(failure.get_key(), *value) == failure.input_hash;
-  });
+    if (!value) continue;
+    if (hash_record(failure.get_key(), *value) == failure.input_hash) return true;
+    result = std::nullopt;
+  }
+  return result;
 }
 
 bool try_process_record(NativeStep step, std::string_view key, std::string_view value,

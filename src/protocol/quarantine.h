@@ -39,7 +39,7 @@ std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& fil
 bool is_quarantined(NativeStep step, std::string_view key, std::string_view value);
 
 // Whether `records` still have a record on which an earlier process has failed in `step`, even once. Returns nullopt if
-// no failure has named a record.
+// no failure has named a record, or if such a record has another value now, which may fail too.
 std::optional<bool> has_failed_record(NativeStep step, const RecordReader& records);
 
 // Calls `process` and returns true, unless the record is quarantined.

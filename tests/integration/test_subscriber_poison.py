@@ -2,6 +2,7 @@
 
 import itertools
 import resource
+import shutil
 import signal
 import subprocess
 import time
@@ -11,6 +12,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.pools import create_pool, delete_pool, get_pool_id
 from harness.subscribers import create_daemon
 
@@ -166,8 +168,38 @@ def test_readers_leave_an_agent_without_memory_after_the_repair_of_its_record(cr
         wait_until(lambda: "std::bad_alloc" in host.agent.log_file.read_text(), "the agent's error")
         if kind == "abort":
             reader.wait_for_status(error="index_failed", is_stale=True)
+            # This rewrites the record, and does not repair it.
+            epoch = cluster.apply_command({"type": "daemon.reweight", "id": 0, "weight": 2.5, "force": True})["epoch"]
+            assert not is_reached_within(lambda: reader.get_epoch() >= epoch, 2 * FALLBACK_TIMEOUT_S)
         reader.wait_for_epoch(cluster.apply_command({"type": "daemon.remove", "id": 0, "force": True})["epoch"])
         reader.wait_for_status(error="ok", is_stale=False, uses_agent=False)
+
+
+@mark_known_issue("an agent without memory detects no repair but the deletion of a named record")
+@pytest.mark.parametrize("step", ["replacement", "index"], ids=["unnamed_record", "replaced_record"])
+def test_readers_leave_an_agent_without_memory_after_any_repair(create_cluster, step):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host", "clustermapd-faults") as host:
+        create_pool(cluster, "data")
+        reader = host.attach_client("vm")
+        create_daemon(cluster, 0, host=f"inject.{step}.abort")
+        if step == "replacement":
+            reader.wait_for_epoch(create_pool(cluster, "later"))
+            # A crash on a deletion names no record.
+            cluster.apply_command({"type": "daemon.remove", "id": 0, "force": True})
+        assert host.agent.process.wait(60) == -signal.SIGABRT
+        host.agent.stop()
+        reader.wait_for_status(error="index_failed")
+        if step == "index":
+            cluster.apply_command({"type": "daemon.update", "id": 0, "host": "repaired", "force": True})
+        # The agent must lack memory for every epoch that it could publish.
+        shutil.rmtree(host.agent.cache_directory)
+        epoch = create_pool(cluster, "inject.index.bad_alloc")
+        start_direct_reader(host, program="agent-reader", client_name="vm").wait_for_epoch(epoch)
+        host.agent.start("clustermapd-faults")
+        wait_until(lambda: "std::bad_alloc" in host.agent.log_file.read_text(), "the agent's error")
+        has_epoch = is_reached_within(lambda: reader.get_epoch() >= epoch, 2 * FALLBACK_TIMEOUT_S)
+        check_promise(has_epoch, "the reader waits for an agent that only lacks memory")
 
 
 def test_an_agent_takes_the_newest_map_after_a_crash_on_a_delta(cluster, host):
