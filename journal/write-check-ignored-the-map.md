@@ -39,8 +39,6 @@ No fuel limit counts that time. The last row applies to a new executor, and afte
   scan, the list of relays, or indexing from the start. The last row shows what only one of those would add to every command.
 - A placement outside the sample. By the second row, 200,000 PGs would take about 0.3 s for each change of a daemon, in the executor
   or in the canary, and fences would wait behind it.
-- A record from a restore; no fix was tried. `canary::find_poison_key` could run before `finish_restore`. It would need an option
-  to continue, because only a running cluster can delete the record.
 - The code of past intervals, and a bug that only a library of another release has. No member runs those.
 - The controller repeats a rejected command, such as the mark-down of a daemon that triggers a bug, and each repetition ends two
   executors. Its other commands are separate, and apply.

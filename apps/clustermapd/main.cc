@@ -193,6 +193,8 @@ class CommandLine {
         ->check(CLI::Range(uint64_t{0}, kMaxMinEpoch));
     restore->add_flag("--accept-damaged-store", restore_options_.accepts_damaged_store,
                       "Continue without the fences and revocations that a damaged store has lost");
+    restore->add_flag("--accept-failing-record", restore_options_.accepts_failing_record,
+                      "Continue although this release fails on a restored record");
     restore->add_flag("--prefer-cache", restore_options_.prefers_cache,
                       "Use a cache of another history although it lacks commands of the source");
   }

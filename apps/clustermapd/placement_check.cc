@@ -1,5 +1,6 @@
 #include "placement_check.h"
 
+#include <ctime>
 #include <tuple>
 
 #include "client/map_indexes.h"
@@ -15,6 +16,18 @@ constexpr size_t kMaxSampledPoolCount = 8;
 constexpr size_t kBaseCost = 1000;
 // A prime above every pg_count, so its multiples visit each PG of a pool once.
 constexpr uint64_t kPgStride = 2'654'435'761;
+// Each erasure shard may select again for each other shard, so one PG takes up to 50 ns for each daemon and pair of
+// shards. Above this product, a valid pool could exceed the executor's CPU limit.
+constexpr size_t kMaxErasureCost = 2'000'000;
+// After a burst, placements take at most this fraction of the time.
+constexpr int kPlacementTimeDivisor = 10;
+constexpr std::chrono::nanoseconds kPlacementBurst = std::chrono::milliseconds(50);
+
+std::chrono::nanoseconds get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 // Takes the PGs of `pools` in turn.
 void sample_pools(const std::vector<const fb::Pool*>& pools, std::vector<SampledPg>& pgs) {
@@ -36,6 +49,14 @@ bool changes_daemon_placement(std::string_view key, const RecordReader& previous
 PoolId parse_pool_id(std::string_view key) { return map::parse_key_number(key.substr(0, key.rfind('/'))); }
 
 }  // namespace
+
+std::chrono::nanoseconds PlacementTimeLimiter::start_interval() {
+  const auto now = std::chrono::steady_clock::now();
+  balance_ = std::min(kPlacementBurst, balance_ + (now - std::exchange(refill_time_, now)) / kPlacementTimeDivisor);
+  return cpu_deadline_ = get_thread_cpu_time() + balance_;
+}
+
+void PlacementTimeLimiter::finish_interval() { balance_ = cpu_deadline_ - get_thread_cpu_time(); }
 
 std::vector<SampledPg> sample_pgs(const Writes& writes, const RecordReader& previous, const RecordReader& records) {
   std::vector<SampledPg> pgs;
@@ -67,14 +88,15 @@ std::vector<SampledPg> sample_pgs(const Writes& writes, const RecordReader& prev
   return pgs;
 }
 
-void place_pgs(const std::vector<SampledPg>& pgs, const RecordReader& records, const RecordSet& indexes,
-               size_t budget) {
+void place_pgs(const std::vector<SampledPg>& pgs, const RecordReader& records, const RecordSet& indexes, size_t budget,
+               std::chrono::nanoseconds cpu_deadline) {
   for (const auto [pool_id, pg] : pgs) {
     const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_id));
     if (pool == nullptr) continue;
     const map::TopologyView& topology = client::get_topology(indexes, map::to_view(pool->device_class()));
+    if (pool->erasure_k() > 0 && topology.get_daemon_count() * pool->size() * pool->size() > kMaxErasureCost) continue;
     const size_t cost = (kBaseCost + topology.get_daemon_count()) * pool->size();
-    if (cost > budget) return;
+    if (cost > budget || get_thread_cpu_time() >= cpu_deadline) return;
     budget -= cost;
     std::ignore = map::locate_pg(records, topology, *pool, pg);
   }

@@ -20,6 +20,7 @@
 #include "replica/history_keys.h"
 #include "replica/restore.h"
 #include "replica/server/handshake.h"
+#include "restore_check.h"
 #include "restored_members.h"
 #include "sandbox/activation.h"
 #include "sandbox/budget_check.h"
@@ -148,6 +149,18 @@ class RestorePlan {
     raise_budget();
     history_.description = describe_restore({{"type", "cluster.restore"}}).dump();
     return history_;
+  }
+
+  // Call it after make_history().
+  void check_records() const try {
+    const std::optional<std::string> key = find_failing_key(records_);
+    if (!key) return;
+    throw std::runtime_error(
+        fmt::format("this release fails on the record {:?}; use another backup or the release that wrote the record, "
+                    "or pass --accept-failing-record, and delete or replace the record after the start",
+                    *key));
+  } catch (const std::system_error& error) {
+    print_warning(fmt::format("the restored records are not checked: {}", error.what()));
   }
 
   Json describe_restore(Json fields) const {
@@ -446,6 +459,7 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   RestorePlan plan(config, restore, files, options);
   plan.add_caches(caches);
   replica::NewHistory history = plan.make_history();
+  if (!options.accepts_failing_record) plan.check_records();
   // The member's files change from here on, so the operator must get the result and its warnings.
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
   restore.finish_restore(std::move(history), plan.get_members());

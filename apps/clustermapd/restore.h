@@ -10,6 +10,7 @@ struct RestoreOptions {
   std::vector<std::filesystem::path> member_directories;  // Copies of other members' files.
   uint64_t min_epoch = 0;
   bool accepts_damaged_store = false;
+  bool accepts_failing_record = false;
   bool prefers_cache = false;  // Even if the cache lacks commands of the source.
 };
 

@@ -196,7 +196,10 @@ class NativeWriteCheck final : public sandbox::WriteCheck {
     index_checker_->check_delta(delta, previous, records);
     check_responses(records, delta.writes());
     check_admissions(records, delta.writes());
-    place_pgs(sample_pgs(writes, previous, records), records, index_checker_->get_indexes(), kPlacementBudget);
+    const std::vector<SampledPg> pgs = sample_pgs(writes, previous, records);
+    if (pgs.empty()) return;
+    place_pgs(pgs, records, index_checker_->get_indexes(), kPlacementBudget, placement_limiter_.start_interval());
+    placement_limiter_.finish_interval();
   }
 
   void check_baseline(const Writes& writes, const RecordReader& previous, const RecordReader& records) override {
@@ -214,6 +217,7 @@ class NativeWriteCheck final : public sandbox::WriteCheck {
 
  private:
   std::unique_ptr<canary::IndexChecker> index_checker_;
+  PlacementTimeLimiter placement_limiter_;
 };
 
 }  // namespace

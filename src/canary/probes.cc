@@ -23,23 +23,6 @@ using std::chrono::milliseconds;
 // A search only names the record of a map that has already failed, and an endless loop costs it this limit ten times.
 constexpr milliseconds kSearchCpuLimit{100};
 
-bool try_run_child(const std::function<void()>& process, milliseconds cpu_limit = kCpuLimit) {
-  const pid_t process_id = check_system_call(fork(), "fork");
-  if (process_id == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    prctl(PR_SET_DUMPABLE, 0);
-    try {
-      run_index_step(process, cpu_limit);
-    } catch (...) {
-      _exit(1);
-    }
-    _exit(0);
-  }
-  int wait_status = 0;
-  check_system_call(TEMP_FAILURE_RETRY(waitpid(process_id, &wait_status, 0)), "waitpid");
-  return wait_status == 0;
-}
-
 // A map of a pool that uses all daemons, and of at most one other record.
 class SingleRecordMap final : public RecordReader {
  public:
@@ -81,6 +64,24 @@ void index_each_record(const Writes& writes, volatile int& next_index) {
 }
 
 }  // namespace
+
+bool try_run_child(const std::function<void()>& process, milliseconds cpu_limit) {
+  const pid_t process_id = check_system_call(fork(), "fork");
+  if (process_id == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    prctl(PR_SET_DUMPABLE, 0);
+    try {
+      enable_quarantine("/dev/null");  // For its CPU timer.
+      run_index_step(process, cpu_limit);
+    } catch (...) {
+      _exit(1);
+    }
+    _exit(0);
+  }
+  int wait_status = 0;
+  check_system_call(TEMP_FAILURE_RETRY(waitpid(process_id, &wait_status, 0)), "waitpid");
+  return wait_status == 0;
+}
 
 std::optional<std::string> find_poison_key(const EpochState& state) {
   const auto index_all = [&] { IndexChecker{state.records}; };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -15,6 +16,9 @@ namespace clustermap::canary {
 
 // Of CPU time without progress to another record. The longest such work, for the largest map, takes about 30 ms.
 inline constexpr std::chrono::milliseconds kCpuLimit{1000};
+
+// Returns whether `process` returns in one child.
+bool try_run_child(const std::function<void()>& process, std::chrono::milliseconds cpu_limit = kCpuLimit);
 
 // Returns nullopt if `state` can be indexed. Otherwise returns the least key such that the records up to it fail, which
 // is empty if the indexing fails without any record.

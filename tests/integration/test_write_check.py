@@ -2,8 +2,11 @@
 
 import base64
 import itertools
+import os
 import subprocess
+import time
 import uuid
+from pathlib import Path
 
 import pytest
 
@@ -193,6 +196,28 @@ def test_a_valid_batch_of_many_daemons_and_pools_is_no_fault(create_cluster):
         apply_batch([{"type": "pool.delete", "name": f"p{id}", "confirm": f"p{id}", "force": True} for id in ids])
 
 
+def read_worker_cpu_time_s(member):
+    files = [Path(f"/proc/{process_id}/stat") for process_id in member.find_process_ids("worker")]
+    return sum(int(file.read_text().rpartition(")")[2].split()[11]) for file in files) / os.sysconf("SC_CLK_TCK")
+
+
+@pytest.mark.parametrize("erasure", [{"k": 17, "m": 3}, {"k": 24, "m": 8}], ids=["limited", "omitted"])
+def test_expensive_placements_do_not_occupy_the_worker(create_cluster, erasure):
+    """Each rack has half the weight of the previous one, so a shard often selects again."""
+    cluster = create_cluster("clustermapd", member_count=1)
+    (member,) = cluster.members
+    for rack in range(30):
+        ids = range(130 * rack, 130 * (rack + 1))
+        daemon = {"type": "daemon.create", "host": f"h{rack}", "rack": f"r{rack}", "weight": round(1000 / 2**rack, 6)}
+        commands = [*(daemon | {"id": id} for id in ids), {"type": "daemon.mark_in", "id": ids[0]}]
+        cluster.apply_command({"type": "batch", "commands": commands, "force": True})
+    cluster.apply_command({"type": "pool.create", "name": "wide", "pg_count": 16, "erasure": erasure, "force": True})
+    start_time, start_cpu_time_s = time.monotonic(), read_worker_cpu_time_s(member)
+    for weight in range(900, 940):
+        cluster.apply_command({"type": "daemon.reweight", "id": 0, "weight": weight, "force": True})
+    assert read_worker_cpu_time_s(member) - start_cpu_time_s < 1 + (time.monotonic() - start_time) / 10
+
+
 @pytest.mark.xfail(strict=True, reason="a bug that the check of the writes misses is found only after the commit")
 @pytest.mark.parametrize("bug", ["epoch.stray_write", "index.abort"])
 def test_a_bug_that_only_occurs_outside_the_workers_rejects_the_command(create_cluster, bug):
@@ -210,17 +235,29 @@ def test_a_placement_outside_the_sample_rejects_the_command(create_cluster):
     check_promise(answer["status"] == "rejected", "a map on which placement aborts was committed")
 
 
-@mark_known_issue("a restore does not check its records")
-def test_a_restore_stops_at_a_record_that_would_hold_the_feed(create_cluster):
+@pytest.mark.parametrize("bug", ["index.abort", "index.infinite_loop", "snapshot.throw", "response.stray_write"])
+def test_a_restore_stops_at_a_record_that_native_code_fails_on(create_cluster, bug):
     cluster = create_cluster("clustermapd", member_count=1)
-    create_pool(cluster, "inject.index.abort")
+    for name in ("first", f"inject.{bug}", "last"):
+        create_pool(cluster, name)
     (member,) = cluster.members
     backup_file = cluster.directory / "backup"
     cluster.run_program("backup", "save", "--config", member.config_file, backup_file)
     cluster.kill_nodes()
-    arguments = ["backup", "restore", "--config", member.config_file, "--file", backup_file]
-    result = subprocess.run([BINARY_DIRECTORY / "clustermapd-faults", *arguments])
-    check_promise(result.returncode != 0, "the restore installed a map that subscribers fail on")
+
+    def read_member_files():
+        return {file: file.read_bytes() for file in member.directory.rglob("*") if file.is_file()}
+
+    expected_files = read_member_files()
+    command = [BINARY_DIRECTORY / "clustermapd-faults", "backup", "restore", "--config", member.config_file]
+    result = subprocess.run([*command, "--file", backup_file], capture_output=True, text=True)
+    assert result.returncode == 1 and '"p/pool/0000000002"' in result.stderr
+    assert read_member_files() == expected_files
+
+    subprocess.run([*command, "--file", backup_file, "--accept-failing-record"], check=True)
+    member.start("clustermapd-faults")
+    delete_pool(cluster, f"inject.{bug}")
+    assert read_injected_records(cluster, grant_client(cluster, "vm")) == {}
 
 
 @mark_known_issue("native code outside the steps has no quarantine")
