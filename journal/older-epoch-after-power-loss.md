@@ -28,7 +28,7 @@ A member that publishes ahead of its store appends the delta to `published.bin`,
 another syncs, so that a crash of the process loses none behind a slow sync. At its start, the member applies the deltas whose
 hashes follow from its stored epoch, and gives its relays the result until the store has reached it. Neither votes nor REST reads
 use that state. A read barrier that ends below it exposes another history, and drops it. The stored history lacks those epochs,
-so a stale relay sends its snapshots without waiting 8 s for that history, as the first version did.
+so relays [read them from memory](recovered-epoch-hid-the-history.md).
 
 An installed snapshot and a quarantined epoch have no delta, so only their number is recorded. After losing one of them, or with
 a damaged delta, the relays refuse subscribers without a map until quorum, for at most 10 s. They then serve the older epoch.

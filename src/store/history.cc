@@ -423,6 +423,12 @@ EpochNumber History::get_oldest_epoch() const {
 
 void History::visit_epochs(EpochNumber first_epoch, uint64_t limit,
                            const std::function<bool(const pb::StoredEpoch&)>& visitor) const {
+  if (recovered_epochs_ != nullptr && first_epoch > state_.epoch()) {
+    for (auto row = recovered_epochs_->find(first_epoch); row != recovered_epochs_->end() && limit > 0;
+         ++row, --limit) {
+      if (!visitor(row->second)) return;
+    }
+  }
   if (first_epoch < get_oldest_epoch() || first_epoch > state_.epoch()) return;
   const pb::SeriesRange& range = get_range(Series::kEpochs);
   const uint64_t first_row = range.first() + (first_epoch - get_oldest_epoch());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/ids.h"
@@ -12,6 +13,9 @@
 #include "store/write_buffer.h"
 
 namespace clustermap::store {
+
+// Consecutive epochs, by number, which an earlier process has published ahead of the store.
+using RecoveredEpochs = std::map<uint64_t, pb::StoredEpoch>;
 
 // A table of immutable rows, numbered from 0, that are equal on all replicas. Each row has a weight: its result count
 // in kResults, and otherwise its size in bytes.
@@ -65,6 +69,12 @@ class History {
         trim_end_block_(snapshot.trim_end_block),
         page_time_limit_(snapshot.page_time_limit) {}
   Snapshot take_snapshot() const { return {buffer_.take_snapshot(), state_, page_time_limit_, trim_end_block_}; }
+  // Returns a view in which reads of epochs continue in `epochs`, which may be null.
+  History make_extended_view(const RecoveredEpochs* epochs) const {
+    History view = *this;
+    view.recovered_epochs_ = epochs;
+    return view;
+  }
 
   // A page of results, epochs or transferred rows ends early once it has waited this long for the disk.
   void set_page_time_limit(PageTimer::Limit limit) { page_time_limit_ = limit; }
@@ -159,6 +169,7 @@ class History {
   ResultArchive archive_{buffer_};
   uint64_t trim_end_block_ = 0;
   PageTimer::Limit page_time_limit_;
+  const RecoveredEpochs* recovered_epochs_ = nullptr;
 };
 
 }  // namespace clustermap::store

@@ -8,6 +8,7 @@ import pytest
 from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.known_issues import check_promise, mark_known_issue
+from harness.pools import create_pool
 from harness.power_loss import cut_power, mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, read_replica_status
 from harness.subscribers import expect_event, grant_client, send_hello
@@ -175,9 +176,9 @@ def test_metrics_are_served_while_the_instance_table_waits_for_the_disk(create_c
         member.kill()
 
 
-def lose_published_epoch(create_cluster, mount_disk, has_data_disk):
+def lose_published_epoch(create_cluster, mount_disk, has_data_disk, is_held=False):
     """Returns the cluster, an epoch that its only running member has published and lost, and a new subscriber."""
-    cluster = create_cluster(member_count=3, start=False)
+    cluster = create_cluster("clustermapd-faults" if is_held else "clustermapd", member_count=3, start=False)
     member = cluster.members[2]
     disk = mount_disk(member.data_directory if has_data_disk else member.directory)
     cluster.start()
@@ -191,6 +192,9 @@ def lose_published_epoch(create_cluster, mount_disk, has_data_disk):
         subscriber.wait_for_epoch(epoch)
     if has_data_disk:
         wait_until(lambda: subscriber.state.hash in (member.directory / "published.bin").read_bytes(), "its record")
+    if is_held:
+        create_pool(cluster, "unchecked.index.abort")
+        wait_until(lambda: b"unchecked.index" in (member.directory / "published.bin").read_bytes(), "the held epoch")
     cut_power(cluster.members, [disk])
     member.start()
     return cluster, epoch, Subscriber(cluster.client_config_file, credentials, addresses=addresses)
@@ -204,6 +208,18 @@ def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_di
         check_promise(subscriber.state.epoch >= epoch, f"epoch {subscriber.state.epoch} follows epoch {epoch}")
         cluster.start()
         subscriber.wait_for_epoch(create_daemons(cluster, [1])["epoch"])
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_history_includes_the_epochs_from_the_published_file(create_cluster, mount_disk, is_held):
+    """With `is_held`, the canary holds the next epoch, and rewinds from it to the last good one."""
+    cluster, epoch, subscriber = lose_published_epoch(create_cluster, mount_disk, has_data_disk=True, is_held=is_held)
+    with subscriber:
+        wait_until(lambda: subscriber.receive_update(0.1), "a stale map", timeout_s=30)
+        assert subscriber.state.epoch == epoch
+        stored_status = read_replica_status(cluster.members[2])
+        assert stored_status.epoch < epoch
+        assert subscriber.fetch_past_map(stored_status.epoch).hash == stored_status.hash
 
 
 @pytest.mark.parametrize("damage", ["incomplete_record", "wrong_hash"])

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "os/files.h"
+#include "protocol/framing.h"
+#include "store/rewind.h"
 
 namespace clustermap::replica {
 namespace {
@@ -38,9 +40,22 @@ std::string sync_contents(const std::filesystem::path& path, bool syncs_director
   return error.what();
 }
 
+// Advances `state`, and returns the row of the history for it. Returns nullopt if `delta` does not follow `state`: the
+// hashes reject a damaged delta, and one of another history.
+std::optional<pb::StoredEpoch> recover_epoch(EpochState& state, const pb::EpochDelta& delta) {
+  const RecordSet previous_records = state.records;
+  const auto is_published = [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); };
+  if (!std::ranges::all_of(delta.writes(), is_published) || !apply_delta(state, delta)) return std::nullopt;
+  pb::StoredEpoch row;
+  row.set_delta(delta.SerializeAsString());
+  for (const Digest& digest : state.digests) row.add_digests(digest.data(), digest.size());
+  store::add_previous_records(row, delta.writes(), previous_records, state.records, {});
+  return row;
+}
+
 }  // namespace
 
-PublishedEpochFile::PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, Node& node)
+PublishedEpochFile::PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, Node& node, RoleService& roles)
     : path_(config.file.parent_path() / "published.bin"),
       node_(node),
       refusal_deadline_(net::Clock::now() + kRefusalTimeout),
@@ -49,20 +64,21 @@ PublishedEpochFile::PublishedEpochFile(net::EventLoop& loop, const NodeConfig& c
   const std::string contents = read_contents(path_);
   std::string_view rest = contents;
   EpochState state = node.get_published_state();
+  store::RecoveredEpochs rows;
   while (rest.size() >= store::kNumberBytes && store::decode_number(rest) <= rest.size() - store::kNumberBytes) {
     const std::string_view record = rest.substr(0, store::kNumberBytes + store::decode_number(rest));
-    const auto delta = Delta::parse_bytes(record.substr(store::kNumberBytes));
-    if (!delta || delta->get_epoch() == 0) break;
+    pb::EpochDelta delta;
+    if (!parse_message(record.substr(store::kNumberBytes), delta) || delta.epoch() == 0) break;
     rest.remove_prefix(record.size());
-    if (delta->get_epoch() <= state.epoch) continue;
-    // The hashes reject a damaged delta, and one of another history.
-    std::ignore = apply_delta(state, *delta);
-    add_record({delta->get_epoch(), std::string(record)});
+    if (delta.epoch() <= state.epoch) continue;
+    if (auto row = recover_epoch(state, delta)) rows.emplace(delta.epoch(), std::move(*row));
+    add_record({delta.epoch(), std::string(record)});
   }
   if (rest.empty()) file_bytes_ = contents.size();
-  if (state.epoch == node.get_published_state().epoch) return;
+  if (rows.empty()) return;
   spdlog::info("published_epoch_recovered epoch={}", state.epoch);
   node.set_recovered_state(std::move(state));
+  roles.set_recovered_epochs(std::move(rows));
 }
 
 void PublishedEpochFile::add_record(Record record) {

@@ -1,15 +1,15 @@
 #pragma once
 
 #include "net/background_thread.h"
-#include "replica/node.h"
+#include "replica/server/role_service.h"
 
 namespace clustermap::replica {
 
 // Records beside config.toml the epochs that the relays got before a slow store had synced them.
 class PublishedEpochFile {
  public:
-  // Passes the last recorded epoch that follows from its stored one to `node`.
-  PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, Node& node);
+  // Passes the last recorded epoch that follows from its stored one to `node`, and the epochs up to it to `roles`.
+  PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, Node& node, RoleService& roles);
 
   // Call these for each publication of Stage::kChosen. Threads write and sync the file.
   void record_delta(const pb::EpochDelta& delta);

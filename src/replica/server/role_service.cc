@@ -65,6 +65,7 @@ pb::ReplicaEvent::Results list_results(const store::History& history, Request::L
 
 HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_epoch, CommandIndex last_index,
                                         CommandIndex majority_recorded_index, const Request& request,
+                                        const std::shared_ptr<const store::RecoveredEpochs>& recovered_epochs,
                                         const store::History& history) {
   pb::ReplicaEvent event;
   if (history.needs_missing_rows(request)) {
@@ -73,7 +74,8 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
   } else if (request.has_get_epochs()) {
     auto reply = std::make_shared<pb::EncodedEpochsEvent>();
     reply->set_tag(request.tag());
-    *reply->mutable_epochs() = read_epoch_page(history, request.get_epochs(), newest_epoch);
+    *reply->mutable_epochs() =
+        read_epoch_page(history.make_extended_view(recovered_epochs.get()), request.get_epochs(), newest_epoch);
     return reply;
   } else if (request.has_list_results()) {
     *event.mutable_results() = list_results(history, request.list_results(), last_index);
@@ -186,15 +188,13 @@ void RoleService::read_history(SessionId id, const Request& request) {
     return history_thread_.add_task(std::bind_front(&store::TransferSender::prepare_chunk, sender, request.backup()),
                                     [this, id, request, sender] { send_backup_chunk(id, request, sender); });
   }
-  // The history lacks the epochs that were recovered from published.bin.
-  const EpochNumber newest_epoch = std::min(node_.get_published_state(role_connection.get_stage()).epoch,
-                                            node_.get_store().get_sealed_state().epoch);
+  const EpochNumber newest_epoch = node_.get_published_state(role_connection.get_stage()).epoch;
   // The gateway authenticates by the synced state, and a later command may have revoked the reader's token.
   const CommandIndex last_index =
       role_connection.role == pb::ROLE_GATEWAY ? node_.get_synced_command_index() : CommandIndex(UINT64_MAX);
   HistoryThread& thread = role_connection.role == pb::ROLE_RELAY ? relay_history_thread_ : history_thread_;
   thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, last_index,
-                                  node_.get_majority_recorded_index(), request),
+                                  node_.get_majority_recorded_index(), request, recovered_epochs_),
                   [this, id](const google::protobuf::MessageLite& reply) {
                     if (role_connections_.contains(id))
                       role_connections_.at(id).channel->connection->send_message(reply);
@@ -325,6 +325,7 @@ void RoleService::publish_update(Stage stage, const pb::StateUpdate& update) {
 }
 
 void RoleService::publish_snapshot(Stage stage) {
+  if (stage == Stage::kChosen) recovered_epochs_.reset();
   for (auto& [id, role_connection] : role_connections_) {
     if (role_connection.feed && role_connection.get_stage() == stage) role_connection.feed->restart_feed();
   }

@@ -20,6 +20,10 @@ class RoleService {
   void publish_status(pb::ReplicaStatus status);
   void publish_update(Stage stage, const pb::StateUpdate& update);
   void publish_snapshot(Stage stage);
+  // Relays can read `epochs` until the next snapshot of Stage::kChosen, which replaces the Node's recovered state.
+  void set_recovered_epochs(store::RecoveredEpochs epochs) {
+    recovered_epochs_ = std::make_shared<const store::RecoveredEpochs>(std::move(epochs));
+  }
   // Passes a message to this member's connections that it addresses.
   void deliver_routed_message(pb::RoutedMessage message);
   void forward_message(pb::IndirectMessage indirect);
@@ -61,6 +65,7 @@ class RoleService {
   std::map<SessionId, RoleConnection> role_connections_;
   SessionId last_role_connection_id_;
   pb::ReplicaEvent status_event_;
+  std::shared_ptr<const store::RecoveredEpochs> recovered_epochs_;
   net::Timer feed_timer_;
   PacedQueue relay_reads_;
   // Subscribers must not delay the reads of the other roles.

@@ -83,7 +83,6 @@ class Server final : private Host {
   Node node_;
   HistoryThread history_thread_{loop_, node_.get_store().get_history()};
   HistoryThread request_id_thread_{loop_, node_.get_store().get_history()};
-  PublishedEpochFile published_epoch_file_{loop_, config_, node_};
   Revocations revocations_{loop_, config_, tls_context_, node_};
   const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);
   WorkerClient worker_;
@@ -91,6 +90,7 @@ class Server final : private Host {
   OldCopyNotifier old_copy_notifier_{loop_, tls_context_, config_, node_.get_core(), check_peer_};
   RevocationGate revocation_gate_{config_.member_id, node_, peers_, revocations_};
   RoleService roles_;
+  PublishedEpochFile published_epoch_file_{loop_, config_, node_, roles_};
   HandshakeListener listener_;
   net::Timer tick_timer_{loop_};
   net::Timer flush_timer_{loop_};
