@@ -155,19 +155,16 @@ void plan_step(const WeightPath& path, double step_ratio, ReweightPlan& plan) {
   plan.step_movement = std::move(has_progress ? low_movement : high_movement);
 }
 
-bool adds_copies(const PoolMovement& pool) {
+int64_t count_added_copies(const PoolMovement& pool) {
   int64_t added_count = 0;
   for (const auto& [id, count] : pool.copy_changes) added_count += count;
-  return added_count > 0;
+  return added_count;
 }
 
-// The weight of a daemon that is out moves nothing until its boot marks it in, so no recovery separates its steps.
-Status check_deferred_movement(const RecordReader& records, std::vector<const fb::Daemon*> daemons, uint64_t weight,
-                               double step_ratio) {
-  std::erase_if(daemons, [weight](const fb::Daemon* daemon) {
-    return daemon->is_in() || !daemon->mark_in_on_boot() || daemon->weight() > weight;
-  });
-  if (daemons.empty()) return {};
+bool adds_copies(const PoolMovement& pool) { return count_added_copies(pool) > 0; }
+
+bool does_boot_exceed_step_limit(const RecordReader& records, const std::vector<const fb::Daemon*>& daemons,
+                                 uint64_t weight, double step_ratio) {
   ChangedRecords booted_records(records);
   for (const fb::Daemon* record : daemons) {
     fb::DaemonT daemon = map::unpack_record(*record);
@@ -175,11 +172,29 @@ Status check_deferred_movement(const RecordReader& records, std::vector<const fb
     booted_records.set_record(map::make_daemon_key(daemon.id), map::encode_record(daemon));
   }
   const WeightPath path(booted_records, daemons, weight);
-  if (!exceeds_step_limit(path.measure_step(path.get_last_index()), step_ratio)) return {};
+  std::vector<PoolMovement> movement = path.measure_step(path.get_last_index());
+  // The steps of a repair or of a first placement do not wait for each other either.
+  for (PoolMovement& pool : movement) pool.moved_count -= std::max<int64_t>(0, count_added_copies(pool));
+  return exceeds_step_limit(movement, step_ratio);
+}
+
+// The weight of a daemon that is out moves nothing until its boot marks it in, so no recovery separates its steps.
+// Removes those from `daemons` if they need more than one step. Returns an error if that removes all.
+Status remove_deferred_daemons(const RecordReader& records, std::vector<const fb::Daemon*>& daemons, uint64_t weight,
+                               double step_ratio) {
+  const auto is_deferred = [weight](const fb::Daemon* daemon) {
+    return !daemon->is_in() && daemon->mark_in_on_boot() && daemon->weight() < weight;
+  };
+  std::vector<const fb::Daemon*> deferred_daemons;
+  std::ranges::copy_if(daemons, std::back_inserter(deferred_daemons), is_deferred);
+  if (deferred_daemons.empty() || !does_boot_exceed_step_limit(records, deferred_daemons, weight, step_ratio))
+    return {};
+  std::erase_if(daemons, is_deferred);
+  if (!daemons.empty()) return {};
   return Error{ErrorCode::kFailedPrecondition,
-               "daemon " + std::to_string(daemons.front()->id()) +
-                   " is out until it boots, and would then receive more than one step at once; start it and repeat "
-                   "the command, or select only daemons that are in",
+               "daemon " + std::to_string(deferred_daemons.front()->id()) +
+                   " is out, and its boot would move more than one step at once; start it or mark it in, and repeat "
+                   "the command, or raise step_percent",
                "daemons"};
 }
 
@@ -198,7 +213,7 @@ Result<ReweightPlan> plan_reweight(const RecordReader& records, std::span<const 
     const bool is_in_maintenance = daemon->is_in() && !map::find_maintenance_scope(records, *daemon).empty();
     if (daemon->weight() > weight && has_failed(*daemon) && !is_in_maintenance) failed_daemons.push_back(daemon);
   }
-  if (const Status status = check_deferred_movement(records, daemons, weight, step_ratio); !status)
+  if (const Status status = remove_deferred_daemons(records, daemons, weight, step_ratio); !status)
     return status.error();
   WeightPath path(records, std::move(daemons), weight);
   ReweightPlan plan{.movement = path.measure_step(path.get_last_index())};

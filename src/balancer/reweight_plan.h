@@ -26,8 +26,8 @@ struct ReweightPlan {
 };
 
 // The first step moves at most `step_ratio` of each pool's copies, unless the smallest step that moves any exceeds
-// that, or it is a repair of failed daemons. Returns `not_found` for an unknown id, and `failed_precondition` if the
-// boot of daemons that are out would exceed `step_ratio` because of the higher `weight`.
+// that, or it is a repair of failed daemons. Returns `not_found` for an unknown id. Omits the daemons that are out if
+// their boot would exceed `step_ratio` because of the higher `weight`; `failed_precondition` if only those remain.
 Result<ReweightPlan> plan_reweight(const RecordReader& records, std::span<const DaemonId> ids, uint64_t weight,
                                    double step_ratio);
 

@@ -15,6 +15,16 @@ class ReweightPlanTest : public testing::Test {
     test::put_object(records, fb::PoolT{.id = 1, .name = "volumes", .pg_count = 256, .size = 3});
   }
 
+  // Returns the weight of the other daemons.
+  uint64_t put_unbooted_daemon(DaemonId id) {
+    fb::DaemonT daemon = test::make_daemon(id, 4, 1);
+    const uint64_t weight = std::exchange(daemon.weight, 0);
+    daemon.up = daemon.is_in = false;
+    daemon.mark_in_on_boot = true;
+    test::put_object(records, daemon);
+    return weight;
+  }
+
   RecordSet records;
   const std::vector<DaemonId> ids{0, 1, 2};
 };
@@ -63,6 +73,23 @@ TEST_F(ReweightPlanTest, FillIsRefusedIfABootWouldExceedTheStepLimit) {
   EXPECT_EQ(plan.error().code, ErrorCode::kFailedPrecondition);
   EXPECT_TRUE(plan_reweight(records, ids, weight, 0.5));
   EXPECT_TRUE(plan_reweight(records, ids, 0, 0.001));
+}
+
+TEST_F(ReweightPlanTest, FillContinuesWithTheDaemonsThatAreIn) {
+  const auto plan = plan_reweight(records, ids, 2 * put_unbooted_daemon(2), 0.01);
+  ASSERT_TRUE(plan);
+  ASSERT_EQ(plan->step_changes.size(), 2);
+  for (const WeightChange& change : plan->step_changes) EXPECT_NE(change.id, 2);
+  EXPECT_LE(plan->step_movement[0].moved_count, 7);
+}
+
+TEST_F(ReweightPlanTest, FillPrecedesTheFirstPlacement) {
+  uint64_t weight = 0;
+  for (DaemonId id = 0; id < 24; ++id) weight = put_unbooted_daemon(id);
+  const auto plan = plan_reweight(records, ids, weight, 0.01);
+  ASSERT_TRUE(plan);
+  ASSERT_EQ(plan->step_changes.size(), ids.size());
+  EXPECT_EQ(plan->step_changes[0].weight, weight);
 }
 
 TEST_F(ReweightPlanTest, ReachedWeightNeedsNoStep) {
