@@ -11,6 +11,10 @@ and the controller had the same rule.
 relay process, a new nonce is an outage. `member wait` restarts its settling window when a member's count of relay restarts
 rises. A ratio of failed polls was not chosen, because the warning of one long outage would outlast it.
 
+`member wait` ignores a standalone relay in a crash loop, as it does a stopped one. The upgrade runbook runs it before it
+installs on a relay, so waiting would block the release that ends the loop. With a relay that was killed every 2 s, its six
+daemons were connected at each of six returns, and health showed `relay_unreachable`.
+
 **Cost.** Such a warning ends 15 s after the last outage. Agents are sampled every 3 s, so shorter outages may take longer
 to show.
 
