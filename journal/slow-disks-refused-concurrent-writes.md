@@ -16,3 +16,8 @@ and `tokens.bin` and `revocations.bin` are written concurrently.
 still takes two fsyncs, so the slowest disks that avoid every timeout are faster than in 0.4.
 
 **Test.** `SteadilySlowDisks*` and `RemovalNeedsOneProbe` in `tests/simulation/scenarios/stalled_disk_test.cc`.
+
+**Still open.** With an fsync of 2 s, a removal gets 503, and six writers got 14 results and 15 times `no_quorum`. Release 0.4
+applied the removal and all 32 writes. A write waits for the vote in progress and for its own, so for four fsyncs, and the limits
+of a probe (4 s), a seal (5 s) and a reply (8 s) are fixed. They could grow with the steady sync time of the fastest majority,
+which has not been tried. `tests/simulation/scenarios/slow_disks_test.cc` has the expected failures.
