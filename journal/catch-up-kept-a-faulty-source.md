@@ -20,7 +20,8 @@ was the core's choice, which was the same member.
   that log. It continues there if they arrive within 500 ms. A request for a whole window would double the time of a member
   whose own link is the slow one.
 
-A snapshot sender whose link is slow but delivers bytes is still kept.
+A snapshot sender whose link is slow but delivers bytes is still kept. `SlowSender` in
+`tests/simulation/scenarios/slow_link_test.cc` is the expected failure.
 
 ## Cost
 

@@ -30,5 +30,45 @@ TEST(SlowLink, RestartedMajorityWritesWithinThirtySeconds) {
   EXPECT_TRUE(client.wait_for_write({machines[1]}, 30s));
 }
 
+// The parameter is whether the link to the slow sender is cut, which shows that another sender is fast enough.
+class SlowSender : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(CutLink, SlowSender, testing::Bool());
+
+// Expected failure without the cut link: a sender that delivers bytes is never replaced.
+TEST_P(SlowSender, RestartedMajorityDownloadsTheSnapshotFromAFasterPeer) {
+  spdlog::set_level(spdlog::level::off);
+  Scheduler scheduler(0);
+  ClusterOptions options;
+  options.settings.paxos.retained_bytes = 1000;
+  Cluster cluster(scheduler, options);
+  Client client(cluster);
+  const std::vector<Machine*> machines = cluster.get_machines();
+  ASSERT_TRUE(client.wait_for_write(machines, 1s));
+  scheduler.run_for(500ms);
+  for (const int index : {3, 4}) machines[index]->crash_process(/*closes_connections=*/true);
+  for (int count = 0; count < 3000; ++count) ASSERT_TRUE(client.wait_for_write({machines[2]}, 5s));
+  scheduler.run_for(500ms);
+  for (const int index : {1, 2}) machines[index]->crash_process(/*closes_connections=*/true);
+  machines[0]->set_chunk_byte_delay(200us);
+  scheduler.run_for(2s);
+  for (const int index : {4, 2}) {
+    machines[index]->start_process();
+    scheduler.run_for(500ms);
+  }
+  if (GetParam()) cluster.get_network().set_pair_state(1, 5, Network::LinkState::kDropping);
+  // The simulated network delivers only whole messages, but a real link also reports the bytes of a delayed chunk.
+  for (Duration delay = 0s; delay < 30s && !GetParam(); delay += 500ms) {
+    scheduler.schedule_event(delay, [&] {
+      machines[4]->post_input([&](replica::Node& node) { node.handle_partial_message(machines[0]->get_id()); });
+    });
+  }
+  const bool is_applied = client.wait_for_write({machines[2]}, 30s).has_value();
+  if (GetParam()) {
+    EXPECT_TRUE(is_applied);
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied), "is_applied");
+  }
+}
+
 }  // namespace
 }  // namespace clustermap::simulation
