@@ -185,8 +185,11 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
     return entry.second.first_boot_epoch > std::max(first_epoch, entry.second.created_epoch) &&
            std::ranges::count(missing_ids, entry.first) == 0;
   };
+  const auto is_expected = [&](DaemonId id) {
+    return is_answer_expected(map, id, map.find_daemon_details(id).value().up_from_epoch);
+  };
   if (missing_ids.size() + 1 == pg_.pool.min_size && std::ranges::any_of(copies_, has_restarted) &&
-      std::ranges::any_of(missing_ids, [&](DaemonId id) { return is_answer_expected(map, id, first_epoch); })) {
+      std::ranges::any_of(missing_ids, is_expected)) {
     throw std::runtime_error("it needs one of the daemons " + Json(missing_ids).dump() +
                              ", which may have served with a restarted one before epoch " +
                              std::to_string(first_known_epoch) + ", until they are down and out");

@@ -83,6 +83,21 @@ def test_pg_waits_for_the_daemons_to_which_it_moved_in_the_lost_epochs(store):
     assert store.client.read_object("object0") == value
 
 
+def test_daemon_that_was_marked_lost_before_the_backup_does_not_block_peering(store):
+    store.start(pg_count=1)
+    primary = store.get_primary("object0")
+    lost_id = min(set(range(len(store.daemons))) - set(store.get_placement("object0")["acting"]))
+    stop_daemons(store, [store.daemons[lost_id]])
+    store.apply_command("daemon.mark_lost", id=lost_id, force=True)
+    stop_daemons(store, [primary])
+    value = store.client.write_object("object0")
+    restore_map(store, save_backup(store))
+    store.start_daemons([primary])
+    resume_io(store)
+    wait_until(lambda: store.list_results(type="get", name="object0"), "the end of peering")
+    assert store.client.read_object("object0") == value
+
+
 def test_disk_snapshot_loses_no_write_of_the_lost_epochs(store):
     store.start(pg_count=1)
     backup_file = save_backup(store)
