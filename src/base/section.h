@@ -37,7 +37,8 @@ inline constexpr std::string_view kModuleCodeKey = "s/module/code";
 inline constexpr std::string_view kModuleHashKey = "s/module/hash";
 // The WebAssembly of the module that the latest finalization replaced, until a rollback.
 inline constexpr std::string_view kPreviousCodeKey = "s/module/previous";
-// The index, in decimal, of the command that replaced a module without the checkpoints of `import`.
+// The index, in decimal, of the command that replaced a module without the checkpoints of `import`, or of the last
+// later batch of `import` that had no checkpoint.
 inline constexpr std::string_view kCheckpointStartKey = "s/module/checkpoint_start";
 // A pb::MapBudget.
 inline constexpr std::string_view kMapBudgetKey = "s/module/budget";

@@ -39,4 +39,9 @@ inline bool may_change_dependencies(std::string_view body) {
                                     "pool.update\"", "daemon.update\"", "daemon.remove\"", "host.move\""});
 }
 
+// For the `body` of a batch of `import`, which appends that field after `commands`.
+inline bool has_checkpoint(std::string_view body) {
+  return body.find("\"checkpoint\":", body.rfind(']')) != std::string_view::npos;
+}
+
 }  // namespace clustermap

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/encoding.h"
+#include "protocol/command_patterns.h"
 
 namespace clustermap::replica {
 namespace {
@@ -109,6 +110,14 @@ std::optional<pb::Command> ActivationGate::make_continuation() {
 
 void ActivationGate::mark_command(pb::Command& command) const {
   preparer_.mark_command(command);
+  if (command.kind() == pb::Command::MAP && command.request_id().starts_with("import-")) {
+    const auto offers_other_module = [&](const pb::PaxosMember& member) {
+      const std::string& module = context_.members.get_status(member.id()).offered_module();
+      return !module.empty() && module != context_.sequencer.get_active_module();
+    };
+    const bool is_one_release = std::ranges::none_of(context_.core.get_configuration().members(), offers_other_module);
+    command.set_lacks_checkpoint(is_one_release && !has_checkpoint(command.body()));
+  }
   if (command.kind() == pb::Command::MAP || command.kind() == pb::Command::CANCEL) return;
   // Every member has offered the active module, so none that is unreachable runs a release before it.
   const bool is_own_module_active =

@@ -538,6 +538,7 @@ pb::EncodedEpochsEvent::Epochs read_epoch_page(const store::History& history, co
 void Node::set_majority_recorded_index(CommandIndex command_index) {
   majority_recorded_index_ = command_index;
   if (storage_failure_) return;
+  majority_index_sequence_ = buffer_.get_open_sequence();
   buffer_.put_row(store::Table::kState, kMajorityRecordedIndexKey, store::encode_number(command_index));
   buffer_.request_sync(store::Sync::kImmediate);
 }

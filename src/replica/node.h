@@ -92,6 +92,9 @@ class Node {
   // A majority is known to have the commands up to this index in tokens.bin and revocations.bin. The store keeps it.
   CommandIndex get_majority_recorded_index() const { return majority_recorded_index_; }
   void set_majority_recorded_index(CommandIndex command_index);
+  // Of the write batch that has that index.
+  uint64_t get_majority_index_sequence() const { return majority_index_sequence_; }
+  uint64_t get_synced_sequence() const { return synced_sequence_; }
   const store::StateStore& get_store() const { return store_; }
   const paxos::Core& get_core() const { return *core_; }
   const SnapshotExchange& get_snapshot_exchange() const { return snapshots_; }
@@ -185,6 +188,7 @@ class Node {
   Duration mismatch_time_ = paxos::kDistantPast;
 
   CommandIndex majority_recorded_index_ = 0;
+  uint64_t majority_index_sequence_ = 0;
   bool announced_quorum_ = false;
   Duration next_status_time_{};
   Duration next_trim_time_{};

@@ -47,6 +47,7 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
   status.set_key_sha256(host_.get_key_sha256());
   status.set_lacks_request_ids(lacks_request_ids());
+  status.set_majority_recorded_index(majority_recorded_index_);
   status.set_syncs_during_download(snapshots_.is_receiving() && context_.now - sync_time_ < kMaxSyncAge);
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::State::kHalted) {

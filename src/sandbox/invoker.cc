@@ -89,6 +89,12 @@ bool has_admin_token(const SpeculativeRecords& records, const pb::Invocation& in
          !map::has_expired(token->expires_at_ms(), invocation.timestamp_ms());
 }
 
+void raise_checkpoint_start(uint64_t command_index, Writes& writes) {
+  add_write(writes, kCheckpointStartKey, std::to_string(command_index));
+  std::sort(writes.pointer_begin(), writes.pointer_end(),
+            [](const pb::Write* left, const pb::Write* right) { return left->key() < right->key(); });
+}
+
 // A preview cannot know the command's index, so it shows the version 0.
 void hide_dry_run_version(Outcome& result) {
   boost::replace_all(*result.mutable_response(), fmt::format(R"("version":{})", kDryRunCommandIndex), R"("version":0)");
@@ -177,6 +183,8 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
     host.take_writes(*result.mutable_writes());
   if (operation == abi::Operation::kAdmit || interface.version == 1) return result;
   const Status status = check_budget(records, result.writes(), count_reserves(invocation.command(), result));
+  if (status && command.lacks_checkpoint())
+    raise_checkpoint_start(invocation.command_index(), *result.mutable_writes());
   if (status) return result;
   Outcome rejection = make_error_result(Outcome::CONFLICT, status.error());
   rejection.set_fuel_used(result.fuel_used());

@@ -136,8 +136,10 @@ def test_delayed_batch_of_an_import_overwrites_no_later_value(upgrading_cluster,
         bulk_import.import_file(parse_for_first_member(cluster, patch, command))
     ctl.run_command(command)
     overwrite_attributes(ctl, "key", 2)
-    with contextlib.suppress(RefusedError, RejectedError):
+    try:
         send_write(*delayed_requests[0])
+    except (RefusedError, RejectedError) as error:
+        assert error.code == "version_mismatch"
     check_promise(list_values(ctl, "key") == ["later"] * 2, "the batch was applied twice")
 
 
@@ -153,6 +155,21 @@ def test_import_on_another_machine_with_another_token_repeats_no_batch(cluster, 
     result = ctl.get_json(f"{command} --force", env={"XDG_STATE_HOME": str(tmp_path)})
     check_promise(list_values(ctl, "key") == ["later"] * 2, "the batch was applied twice")
     assert result["resumed_count"] == 2
+
+
+def test_import_that_the_tool_of_release_0_4_starts_after_the_finalization_repeats_no_batch(cluster, tmp_path):
+    ctl = Clustermapctl(cluster)
+    (member,) = cluster.members
+    switch_module(member)
+    command = f"import {write_commands(tmp_path, [*make_attributes('key', 2), UNSAFE_COMMAND])} --request-id resumed"
+    old_tool = os.path.join(os.path.dirname(OLD_PROGRAM), "clustermapctl")
+    environment = ctl.environment | {"CLUSTERMAP_TOKEN": create_token(cluster, "first", "operator")}
+    assert subprocess.call([old_tool, *command.split(), "--batch-size", "2"], env=environment) == 4
+    overwrite_attributes(ctl, "key", 2)
+    start_index = member.get("/v1/upgrade?consistency=linearizable").json["checkpoint_start_index"]
+    result = ctl.get_json(f"{command} --force", env={"XDG_STATE_HOME": str(tmp_path)})
+    assert (list_values(ctl, "key"), result["resumed_count"]) == (["later"] * 2, 2)
+    assert member.get("/v1/upgrade?consistency=linearizable").json["checkpoint_start_index"] == start_index
 
 
 def test_import_that_continues_across_a_finalization_leaves_a_checkpoint(cluster, tmp_path, monkeypatch):
@@ -244,6 +261,22 @@ def test_revocation_waits_for_the_periodic_write_of_members_of_release_0_4(creat
     wait_until(lambda: new_member.send_command(revocation, request_id="revocation").status == 200, "the revocation")
     # The contents of their files would depend on the speed of the disk.
     assert time.monotonic() - start_time > OLD_RECORDING_INTERVAL_S
+
+
+def test_member_that_crashes_after_it_acknowledged_a_revocation_answers_the_retry_without_quorum(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    member = cluster.members[0]
+    replace_program(member, "clustermapd")
+    # With peers of release 0.4, no message follows the answer and causes a write. A timer may, so this is repeated.
+    for name in ("first", "second", "third"):
+        cluster.start()
+        create_token(cluster, name, "admin")
+        revocation = {"type": "token.revoke", "name": name}
+        wait_until(lambda: member.send_command(revocation, request_id=name).status == 200, "the revocation")
+        cluster.kill_nodes()
+        member.start()
+        wait_until(lambda: member.get(f"/v1/commands/{name}").status == 200, "the recorded result")
+        assert member.send_command(revocation, request_id=name).status == 200
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ import shutil
 from harness import wait_until
 from harness.agents import create_key_file
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
 from test_restore import list_items, restore_cluster, run_backup_command, save_backup
 
@@ -206,3 +207,39 @@ def test_member_without_quorum_does_not_acknowledge_the_retry_of_an_unrecorded_r
     assert member.send_command(revocation, request_id="revocation").status == 504
     restart_without_quorum(member)
     assert member.send_command(revocation, request_id="revocation").status == 504
+
+
+def test_member_that_catches_up_without_quorum_answers_the_retry_of_a_revocation(create_cluster):
+    cluster = create_cluster(member_count=5)
+    lagging_member, peer, *other_members = cluster.members
+    create_token(cluster, "leaked", "admin")
+    cluster.wait_for_convergence()
+    lagging_member.terminate()
+    revocation = {"type": "token.revoke", "name": "leaked"}
+    result = cluster.apply_command(revocation, request_id="revocation")
+    wait_until(lambda: peer.send_command(revocation, request_id="revocation").json == result, "the peer's result")
+    cluster.kill_nodes(other_members)
+    lagging_member.start()
+    wait_until(lambda: lagging_member.get("/v1/commands/revocation").status == 200, "the recorded result")
+    wait_until(lambda: lagging_member.send_command(revocation, request_id="revocation").json == result, "the retry")
+
+
+@mark_known_issue("the member has the same state as if no majority had recorded the revocation")
+def test_member_that_missed_the_recording_answers_the_retry_of_an_acknowledged_revocation(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member, *other_members = cluster.members
+    create_token(cluster, "leaked", "admin")
+    for other in other_members:
+        block_token_file(other)
+    revocation = {"type": "token.revoke", "name": "leaked"}
+    assert member.send_command(revocation, request_id="revocation").status == 504
+    wait_until(lambda: member.get("/v1/commands/revocation").status == 200, "the recorded result")
+    member.terminate()
+    for other in other_members:
+        (other.directory / "tokens.bin").rmdir()
+    result = cluster.apply_command(revocation, request_id="revocation")
+    cluster.kill_nodes(other_members)
+    restart_without_quorum(member)
+    response = member.send_command(revocation, request_id="revocation")
+    check_promise(response.status != 504, "the outcome of an acknowledged revocation is unknown")
+    assert response.json == result

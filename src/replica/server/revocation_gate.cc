@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::chrono::seconds kRecordingTimeout{5};
 constexpr std::chrono::milliseconds kRequestInterval{100};
+// A confirmed reply waits this long for the sync of `majority_recorded_index`, because the disk may stall.
+constexpr std::chrono::milliseconds kIndexSyncTimeout{1000};
 // A member of release 0.4 sends no `recorded_index`. It starts to write the files within 200 ms of an installation.
 constexpr std::chrono::milliseconds kUnconfirmedRecordingTime{600};
 
@@ -58,6 +60,7 @@ void RevocationGate::delay_reply(const SubmitHandler& on_reply, bool is_own_remo
 
 bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessage& message) {
   if (message.has_status() && !delayed_replies_.empty()) status_times_[sender_id] = net::Clock::now();
+  if (message.has_status()) raise_majority_index(message.status().majority_recorded_index());
   if (message.has_majority_recorded_index()) {
     raise_majority_index(message.majority_recorded_index());
     return true;
@@ -144,31 +147,34 @@ void RevocationGate::confirm_other_releases(DelayedReply& delayed, net::Clock::t
   }
 }
 
-bool RevocationGate::try_send_reply(DelayedReply& delayed) {
-  const auto now = net::Clock::now();
+void RevocationGate::collect_confirmations(DelayedReply& delayed, net::Clock::time_point now) {
   if (now >= delayed.next_request_time) confirm_other_releases(delayed, now);
   if (revocations_.get_recorded_index() >= delayed.command_index) delayed.confirmed_ids.insert(member_id_);
   const auto is_confirmed = [&](MemberId id) { return delayed.confirmed_ids.contains(id); };
-  const bool is_recorded = paxos::has_majority(node_.get_core().get_configuration(), is_confirmed);
-  if (!is_recorded && now < delayed.deadline) {
-    if (now < delayed.next_request_time) return false;
+  pb::PeerMessage message;
+  if (paxos::has_majority(node_.get_core().get_configuration(), is_confirmed)) {
+    delayed.answer_indexes.clear();
+    raise_majority_index(delayed.command_index);
+    delayed.batch_sequence = node_.get_majority_index_sequence();
+    delayed.deadline = std::min(delayed.deadline, now + kIndexSyncTimeout);
+    message.set_majority_recorded_index(delayed.command_index);
+    for (const pb::PaxosMember& peer : node_.get_core().get_peers()) peers_.send_message(peer.id(), message);
+  } else if (now >= delayed.next_request_time) {
     delayed.next_request_time = now + kRequestInterval;
-    pb::PeerMessage message;
     message.set_index_to_record(delayed.command_index);
     for (const pb::PaxosMember& peer : node_.get_core().get_peers()) {
       if (is_confirmed(peer.id())) continue;
       peers_.send_message(peer.id(), message);
       peers_.shorten_retry_delay(peer.id());
     }
-    return false;
   }
-  if (is_recorded) {
-    delayed.answer_indexes.clear();
-    raise_majority_index(delayed.command_index);
-    pb::PeerMessage message;
-    message.set_majority_recorded_index(delayed.command_index);
-    for (const pb::PaxosMember& peer : node_.get_core().get_peers()) peers_.send_message(peer.id(), message);
-  }
+}
+
+bool RevocationGate::try_send_reply(DelayedReply& delayed) {
+  const auto now = net::Clock::now();
+  if (!delayed.batch_sequence) collect_confirmations(delayed, now);
+  const bool is_synced = delayed.batch_sequence && *delayed.batch_sequence <= node_.get_synced_sequence();
+  if (!is_synced && now < delayed.deadline) return false;
   for (const int index : delayed.answer_indexes) {
     *delayed.reply.mutable_answers(index)->mutable_unknown() =
         make_error(ErrorCode::kTimeout, fmt::format("the command is in effect, but no majority of the members has "

@@ -37,6 +37,7 @@ class RevocationGate {
     net::Clock::time_point deadline;
     net::Clock::time_point next_request_time{};
     std::set<MemberId> confirmed_ids{};
+    std::optional<uint64_t> batch_sequence{};  // Once a majority has confirmed: of the write that stores this fact.
     // When each member of another release first reported `epoch`.
     std::map<MemberId, net::Clock::time_point> installation_times{};
     std::map<MemberId, net::Clock::time_point> refusal_times{};  // Of the first refusal by each member of release 0.4.
@@ -49,6 +50,7 @@ class RevocationGate {
   void raise_majority_index(CommandIndex command_index);
   void confirm_index(MemberId sender_id, CommandIndex recorded_index);
   void handle_refusal(MemberId sender_id, const pb::PeerMessage& message);
+  void collect_confirmations(DelayedReply& delayed, net::Clock::time_point now);
   void confirm_other_releases(DelayedReply& delayed, net::Clock::time_point now) const;
   // Returns true once it has called the handler.
   bool try_send_reply(DelayedReply& delayed);

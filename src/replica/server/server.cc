@@ -155,7 +155,9 @@ void Server::flush_node() {
   node_.flush_effects();
   published_epoch_file_.drop_synced_deltas();
   revocations_.record_if_required();
+  const CommandIndex majority_recorded_index = node_.get_majority_recorded_index();
   revocation_gate_.send_due_messages();
+  if (node_.get_majority_recorded_index() != majority_recorded_index) schedule_flush();
   if (checked_access_version_ != node_.get_access_version()) close_revoked_connections();
   const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
   poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());
