@@ -47,7 +47,7 @@ feed::TimePoint Barrier::get_stop_time() const {
   feed::TimePoint time = processes_.get_gap_time();
   for (const auto& [id, process] : stopping_processes_) {
     time = std::max(time, process.may_serve_stale_map ? confirmation_time_ : std::min(process.down_time, start_time_));
-    if (process.is_declared_stopped) time = std::max(time, process.down_time);
+    if (process.is_declared_stopped && !superseded_ids_.contains(id)) time = std::max(time, process.down_time);
   }
   return time + DaemonProcesses::kStopDelay;
 }
@@ -80,16 +80,24 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
   return query;
 }
 
+void Barrier::record_peering(const pb::ControllerQuery::Peering& query) {
+  for (const uint32_t id : query.unconfirmed_ids())
+    superseded_ids_.emplace(id, processes_.get_latest().at(id).instance_id);
+}
+
 std::set<DaemonId> Barrier::list_declared_daemons() const {
   std::set<DaemonId> ids;
   for (const Process& process : processes_.get_pending_declarations().processes) {
-    if (!confirmed_ids_.contains({process.id, process.instance_id})) ids.insert(process.id);
+    const ProcessId id{process.id, process.instance_id};
+    if (!confirmed_ids_.contains(id) && !superseded_ids_.contains(id)) ids.insert(process.id);
   }
   return ids;
 }
 
 std::set<DaemonId> Barrier::list_daemons_without_declaration() const {
-  return list_declared_daemons().empty() ? std::set<DaemonId>() : processes_.get_pending_declarations().lagging_ids;
+  const DaemonProcesses::PendingDeclarations& declarations = processes_.get_pending_declarations();
+  if (declarations.snapshot_epoch == 0 && list_declared_daemons().empty()) return {};
+  return declarations.lagging_ids;
 }
 
 }  // namespace clustermap::gateway

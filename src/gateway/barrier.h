@@ -18,7 +18,9 @@ namespace clustermap::gateway {
 //    A PG is exempt if the controller knows its acting sets since it last peered, and each has no such process, or has
 //    a confirmed one whose earlier leases have expired.
 // 4. Every up daemon holds the epoch in which an operator declared an unconfirmed process stopped, and its earlier
-//    heartbeat answers have expired. Down daemons do not count, because they may never run again.
+//    heartbeat answers have expired. Down daemons do not count, because they may never run again. A snapshot
+//    counts as such an epoch, because it shows no replaced or removed process.
+// Once condition 3 has held for a process, neither 2 nor 4 waits for its later declaration.
 class Barrier {
  public:
   // The epoch is chosen before `now`. `processes` must outlive the barrier.
@@ -36,6 +38,8 @@ class Barrier {
   std::set<DaemonId> list_stopping_daemons() const;
   // Condition 3 holds if the query has no pool, or if the controller finds no unpeered PG for it.
   pb::ControllerQuery::Peering make_peering_query(const RecordReader& records) const;
+  // Call it if condition 3 holds for `query`, the current result of make_peering_query().
+  void record_peering(const pb::ControllerQuery::Peering& query);
   // From then on, no primary has a lease that a pending daemon granted before its confirmation.
   feed::TimePoint get_lease_expiry_time() const { return confirmation_time_ + DaemonProcesses::kStopDelay; }
   // Condition 4 holds from get_stop_time() if the result is empty.
@@ -54,6 +58,7 @@ class Barrier {
   std::map<DaemonId, std::string> pending_instances_;
   std::map<ProcessId, Process> stopping_processes_;
   std::set<ProcessId> confirmed_ids_;
+  std::set<ProcessId> superseded_ids_;  // Condition 3 has held while these were down and unconfirmed.
   std::set<DaemonId> confirmed_pending_ids_;
 };
 

@@ -29,6 +29,8 @@ void DaemonProcesses::handle_snapshot(const EpochState& state, feed::TimePoint n
   // The skipped epochs may have booted a daemon and marked it down again.
   for (auto& [id, process] : latest_) process.down_epoch = state.epoch;
   if (!latest_.empty()) gap_time_ = now;
+  if (std::ranges::any_of(latest_, [](const auto& entry) { return entry.second.may_serve_stale_map; }))
+    declarations_.snapshot_epoch = state.epoch;
   update_declarations(now);
 }
 
@@ -51,23 +53,34 @@ void DaemonProcesses::record_held_epochs(const pb::RelayAnswer& answer, feed::Ti
 }
 
 void DaemonProcesses::add_declaration(const Process& process, EpochNumber epoch) {
-  declarations_.processes.emplace_back(process).is_declared_stopped = true;
-  declarations_.epoch = std::max(declarations_.epoch, epoch);
-  has_new_declaration_ = true;
+  Process& declared = declarations_.processes.emplace_back(process);
+  declared.is_declared_stopped = true;
+  declared.declaration_epoch = epoch;
 }
 
 void DaemonProcesses::update_declarations(feed::TimePoint now) {
-  if (std::exchange(has_new_declaration_, false)) {
+  const feed::TimePoint min_down_time = now + kAnswerLifetime - kStopDelay;
+  while (declarations_.lagging_ids.empty()) {
+    const EpochNumber held_epoch = declarations_.epoch;
+    if (declarations_.snapshot_epoch != 0 && declarations_.snapshot_epoch <= held_epoch) {
+      declarations_.snapshot_epoch = 0;
+      gap_time_ = std::max(gap_time_, min_down_time);
+    }
+    declarations_.epoch = declarations_.snapshot_epoch;
+    for (Process& process : std::exchange(declarations_.processes, {})) {
+      if (process.declaration_epoch <= held_epoch) {
+        process.down_time = std::max(process.down_time, min_down_time);
+        recently_down_.push_back(std::move(process));
+      } else {
+        declarations_.epoch = std::max(declarations_.epoch, process.declaration_epoch);
+        declarations_.processes.push_back(std::move(process));
+      }
+    }
+    if (declarations_.epoch == 0) return;
     for (const auto& [id, process] : latest_) {
       if (process.is_up) declarations_.lagging_ids.insert(id);
     }
   }
-  if (!declarations_.lagging_ids.empty()) return;
-  for (Process& process : declarations_.processes) {
-    process.down_time = std::max(process.down_time, now + kAnswerLifetime - kStopDelay);
-    recently_down_.push_back(std::move(process));
-  }
-  declarations_ = {};
 }
 
 // A record that does not decode counts as absent, as it does in placement.

@@ -28,12 +28,14 @@ class DaemonProcesses {
     EpochNumber down_epoch = 0;                 // Not before the one that marked it down.
     feed::TimePoint down_time{};
     bool is_declared_stopped = false;  // It could serve a stale map until `down_time`.
+    EpochNumber declaration_epoch = 0;
   };
 
   // The marks as lost, replacements and removals of processes that serve by peering, until every up daemon holds them.
   struct PendingDeclarations {
     std::vector<Process> processes;
-    EpochNumber epoch = 0;           // Of the latest one.
+    EpochNumber snapshot_epoch = 0;  // Unless 0, the epochs up to this one may have replaced or removed others.
+    EpochNumber epoch = 0;           // 0 if none is pending. Later ones wait for it, so that they do not delay it.
     std::set<DaemonId> lagging_ids;  // The up daemons that have not confirmed `epoch`.
   };
 
@@ -60,7 +62,6 @@ class DaemonProcesses {
   std::deque<Process> recently_down_;
   feed::TimePoint gap_time_{};
   PendingDeclarations declarations_;
-  bool has_new_declaration_ = false;
 };
 
 }  // namespace clustermap::gateway

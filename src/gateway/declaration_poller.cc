@@ -4,7 +4,7 @@ namespace clustermap::gateway {
 
 class DeclarationPoller::Collector final : public RelayQueries::Collector {
  public:
-  explicit Collector(DeclarationPoller& poller) : poller_(poller) {}
+  explicit Collector(DeclarationPoller& poller) : poller_(poller), start_epoch_(poller.start_epoch_) {}
 
   bool add_answer(const RelayQueries::ProcessId& /*process_id*/, const pb::RelayAnswer& answer) override {
     poller_.processes_.record_held_epochs(answer, os::BootClock::now());
@@ -12,8 +12,8 @@ class DeclarationPoller::Collector final : public RelayQueries::Collector {
   }
 
   bool check_completion(net::Clock::duration /*elapsed_time*/) override {
-    poller_.is_polling_ = !poller_.processes_.get_pending_declarations().processes.empty();
-    return !poller_.is_polling_;
+    if (poller_.processes_.get_pending_declarations().epoch == 0) poller_.start_epoch_ = 0;
+    return poller_.start_epoch_ != start_epoch_;
   }
 
   void update_query(pb::RelayQuery& query) override {
@@ -25,12 +25,16 @@ class DeclarationPoller::Collector final : public RelayQueries::Collector {
 
  private:
   DeclarationPoller& poller_;
+  const EpochNumber start_epoch_;
 };
 
 void DeclarationPoller::start_poll() {
-  if (is_polling_ || processes_.get_pending_declarations().processes.empty()) return;
+  const EpochNumber epoch = processes_.get_pending_declarations().epoch;
+  if (epoch == 0 || epoch == start_epoch_) return;
+  // This ends the poll for an earlier epoch, whose interval has grown.
+  const EpochNumber previous_epoch = std::exchange(start_epoch_, epoch);
   // No token has this name, so the query gets one of the slots that are reserved for each principal.
-  is_polling_ = static_cast<bool>(relays_.start_query("@declarations", {}, std::make_unique<Collector>(*this)));
+  if (!relays_.start_query("@declarations", {}, std::make_unique<Collector>(*this))) start_epoch_ = previous_epoch;
 }
 
 }  // namespace clustermap::gateway

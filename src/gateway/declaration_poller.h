@@ -11,7 +11,7 @@ class DeclarationPoller {
  public:
   DeclarationPoller(DaemonProcesses& processes, RelayQueries& relays) : processes_(processes), relays_(relays) {}
 
-  // Call it after each change of `processes`. Does nothing if no declaration is pending, or a poll is in progress.
+  // Call it after each change of `processes`. Does nothing if no declaration is pending, or its poll is in progress.
   void start_poll();
 
  private:
@@ -19,7 +19,7 @@ class DeclarationPoller {
 
   DaemonProcesses& processes_;
   RelayQueries& relays_;
-  bool is_polling_ = false;
+  EpochNumber start_epoch_ = 0;  // For which the current poll started, or 0 if there is none.
 };
 
 }  // namespace clustermap::gateway

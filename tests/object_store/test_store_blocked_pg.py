@@ -48,7 +48,8 @@ def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluste
         mark_daemons(store, "daemon.mark_down", [unrelated_daemon])
         assert get_acting_daemons(store) == acting_daemons
         epoch = store.apply_command("blocklist.add", client="vm", instance_id="second")
-        assert request_barrier(store, epoch, 50_000)["reached"]
+        barrier = wait_for_decided_barrier(store, epoch)
+        assert barrier["reached"], barrier
 
 
 def test_barrier_outlasts_the_lease_of_a_cut_off_primary_whose_successor_cannot_peer(create_cluster):

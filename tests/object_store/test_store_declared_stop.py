@@ -1,5 +1,8 @@
 """Barriers after an operator declares daemons stopped that still run, cut off from the map service."""
 
+import os
+import signal
+
 import pytest
 
 from harness import wait_until
@@ -23,6 +26,14 @@ def restart_daemons(store, daemons):
         daemon.kill()
     mark_daemons(store, "daemon.mark_down", daemons)
     store.start_daemons(daemons)
+
+
+def wait_for_barrier_answer(store, epoch, timeout_ms):
+    def get_answer():
+        barrier = request_barrier(store, epoch, timeout_ms)
+        return barrier if "reached" in barrier else None
+
+    return wait_until(get_answer, "an answer of the gateway")
 
 
 def stop_unrelated_daemons(store, acting_daemons, daemon_count):
@@ -90,6 +101,8 @@ def test_barrier_outlasts_the_heartbeat_answers_of_daemons_that_get_the_declarat
             with cut_off_from_map(lagging_daemons):
                 last_epoch = mark_daemons(store, command_type, daemons)
                 assert not request_barrier(store, epoch, 4000)["reached"]
+                os.kill(store.cluster.members[0].find_process_ids("gateway")[0], signal.SIGKILL)
+                assert not wait_for_barrier_answer(store, epoch, 4000)["reached"]
                 write_until_acknowledged(primary, "fenced")
             wait_until(lambda: not request_barrier(store, last_epoch, 100)["pending_daemons"], "the declaration")
             store.network.isolate_daemons({daemon.id for daemon in daemons})
@@ -142,4 +155,4 @@ def test_barrier_succeeds_after_a_stopped_majority_is_marked_lost(create_cluster
         mark_daemons(store, "daemon.mark_down", daemons)
         mark_daemons(store, "daemon.mark_lost", daemons)
         epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
-        assert request_barrier(store, epoch, 50_000)["reached"]
+        assert request_barrier(store, epoch, 4000)["reached"]

@@ -85,8 +85,9 @@ class BarrierCollector final : public RelayQueries::Collector {
     if (std::string encoded = query.SerializeAsString(); encoded != check_->encoded_query) {
       check_ = std::make_shared<PeeringCheck>(PeeringCheck{.encoded_query = std::move(encoded)});
     }
-    if (query.peering().pool_ids().empty()) return "";
+    if (query.peering().pool_ids().empty()) check_->answer.emplace();
     if (check_->answer && check_->answer->count() == 0) {
+      barrier_.record_peering(query.peering());
       const bool may_have_lease =
           check_->answer->has_leased_pg() && os::BootClock::now() < barrier_.get_lease_expiry_time();
       return may_have_lease ? "a down daemon may serve a PG that has not peered for up to 3 s" : "";

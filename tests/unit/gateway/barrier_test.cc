@@ -138,6 +138,9 @@ TEST_F(BarrierTest, WaitsUntilEveryUpDaemonHoldsTheLostEpoch) {
   for (const uint32_t id : {0, 1, 2}) mark_down(id);
   mark_lost(0);
   EXPECT_THAT(Barrier(processes, now).list_daemons_without_declaration(), ElementsAre(3, 4));
+  Barrier confirmed_barrier(processes, now);
+  confirmed_barrier.record_confirmation(0, "a", now);
+  EXPECT_THAT(confirmed_barrier.list_daemons_without_declaration(), IsEmpty());
 
   processes = {};  // The gateway restarts.
   processes.handle_snapshot(state, now += 1h);
@@ -148,10 +151,6 @@ TEST_F(BarrierTest, WaitsUntilEveryUpDaemonHoldsTheLostEpoch) {
   EXPECT_THAT(barrier.list_stopping_daemons(), ElementsAre(0));
   record_held_epoch(3, "a", daemons[0].lost_epoch);
   EXPECT_THAT(barrier.list_daemons_without_declaration(), ElementsAre(4));
-
-  Barrier confirmed_barrier(processes, now);
-  confirmed_barrier.record_confirmation(0, "a", now);
-  EXPECT_THAT(confirmed_barrier.list_daemons_without_declaration(), IsEmpty());
   mark_down(4);
   EXPECT_THAT(barrier.list_daemons_without_declaration(), IsEmpty());
 }
@@ -166,6 +165,39 @@ TEST_F(BarrierTest, OutlastsTheHeartbeatAnswersOfADaemonThatGotAReplacementLate)
   now += DaemonProcesses::kAnswerLifetime;
   EXPECT_GE(Barrier(processes, now - 1ms).get_stop_time(), now);
   EXPECT_LE(Barrier(processes, now).get_stop_time(), now);
+}
+
+TEST_F(BarrierTest, WaitsForTheDeclarationsThatASnapshotMayHide) {
+  for (const uint32_t id : {0, 1}) boot_daemon(id, "a", /*serves_by_peering=*/true);
+  mark_down(0);
+  change_daemon(0, [](fb::DaemonT& daemon) { daemon.instance_id.clear(); });
+  processes = {};  // The gateway restarts.
+  processes.handle_snapshot(state, now);
+  const Barrier barrier(processes, now += 1min);
+  record_held_epoch(1, "a", state.epoch - 1);
+  EXPECT_THAT(barrier.list_daemons_without_declaration(), ElementsAre(1));
+  record_held_epoch(1, "a", state.epoch);
+  EXPECT_THAT(barrier.list_daemons_without_declaration(), IsEmpty());
+  EXPECT_EQ(barrier.get_stop_time(), now + DaemonProcesses::kAnswerLifetime);
+}
+
+TEST_F(BarrierTest, LaterBootsAndDeclarationsOfSupersededProcessesDoNotRestartItsWait) {
+  for (const uint32_t id : {0, 1, 2, 3}) boot_daemon(id, "a", /*serves_by_peering=*/true);
+  for (const uint32_t id : {0, 1, 2}) mark_down(id);
+  now += 1min;
+  mark_lost(0);
+  const feed::TimePoint start_time = now;
+  Barrier barrier(processes, now);
+  barrier.record_peering(barrier.make_peering_query(state.records));
+  now += 500ms;
+  boot_daemon(1, "b", /*serves_by_peering=*/true);
+  mark_lost(2);
+  EXPECT_THAT(barrier.list_daemons_without_declaration(), ElementsAre(3));
+  record_held_epoch(3, "a", daemons[0].lost_epoch);
+  barrier.update_processes();
+  EXPECT_THAT(barrier.list_daemons_without_declaration(), IsEmpty());
+  EXPECT_EQ(barrier.get_stop_time(), start_time + kStopDelay);
+  EXPECT_THAT(Barrier(processes, now).list_daemons_without_declaration(), ElementsAre(1, 3));
 }
 
 TEST_F(BarrierTest, OutlastsADownProcessThatServesByPeeringAfterItsSuccessorBoots) {
