@@ -16,6 +16,10 @@ holds the declaration stops the process, and its earlier heartbeat answers last 
 **Fix.** After each declaration, every gateway polls the relays until all up daemons hold it. Barriers wait for that, and for 2 s
 more. Polling only during a barrier would delay the first one by 2 s, however old the declaration is.
 
+**After a gateway's restart,** case 1 returned for `replace` and `remove`, as a model testing this fix found. A snapshot shows
+`lost_epoch`, but no replaced or removed process. The snapshot's epoch now counts as a declaration if any daemon serves by peering.
+So barriers also wait for 2 s after the last up daemon has confirmed it. Test: `WaitsForTheDeclarationsThatASnapshotMayHide`.
+
 **Cost.** A few relay queries for each declaration, and one per second while an up daemon lacks it. No format changes.
 
 **Tests.** `test_barrier_fails_if_daemons_join_a_lost_minority_after_they_confirmed_the_fence` and
