@@ -21,7 +21,7 @@ Cost: at most one command per second while fences with a TTL are added, and no e
 section. If an outage starts between a fence and its confirmation, the TTL starts again after it.
 
 Still open, found by a model testing this fix: before the finalization of 0.5, a fence of 8 s lasted 1.2 s. The module of 0.4 stores
-no TTL, and a leader of 0.4 would ignore one. `test_previous_release_known_issues.py` has the expected failure.
+no TTL, and a leader of 0.4 would ignore one. `test_fence_ttl.py` has the expected failure.
 
 A delayed repetition with an earlier `expires_at_ms` starts no TTL, because it must make no version. The entry has then been in
 force from before that request until its TTL after the proposal.
