@@ -10,6 +10,10 @@ reported it, or for the beacon timeout.
 **Fix.** A late shutdown counts once the daemon has sent nothing else for 13 s. Counting it at once would mark a daemon down that
 has cancelled its shutdown by a new boot request, which continues the same boot.
 
+**Second route.** A model testing that fix found that any later notice cancelled the shutdown. The library sends its failure reports
+after each shutdown notice, so a daemon that reported a peer still stayed up. Now only a beacon cancels it, because the library
+sends no periodic one during a shutdown.
+
 **Cost.** None.
 
-**Test.** `Liveness.LateShutdownCountsUnlessAnotherNoticeFollows`.
+**Test.** `Liveness.LateShutdownCountsUnlessAnotherNoticeFollows` and `Liveness.LateShutdownCountsAlthoughReportsFollow`.

@@ -28,7 +28,7 @@ instead of 13.6 s.
 
 A report from the target's own rack counts after 2 s again, because no loss of a rack's network explains it. The exceptions are a
 host that reports over 70% of the hosts, which the guard on mark-downs would not follow either, and one that status reports show to
-be cut off.
+be cut off. It also [needs a second credible host](one-report-within-a-rack-confirmed-an-isolated-rack.md).
 
 **Why not 2 s everywhere.** Two promises apply: a daemon that two hosts report goes down after 2 s, and the loss of a rack's network
 marks no other daemon down. Let all reporters be in the racks R, and let them report the set S of their peers outside R.
@@ -74,7 +74,8 @@ rack reports them for 70 s before anyone reports it. Of 15,822 simulated faults,
 right, and the timeout made none wrong. They also go down if nobody reports that rack for 4 beacon timeouts, or if their
 status reports stop while their own failure reports are late. Two isolated hosts of a rack of five or more are believed after 2 s
 again, as in release 0.4, unless status reports show that they are cut off: 1 or 2 of 6,044 simulated faults. Two isolated hosts are
-also believed about their own rack, as in release 0.4: 11 of 18,117 with reports spread over 6 s, and none within 1 s.
+also believed about their own rack, as in release 0.4: 11 of 18,117 with reports spread over 6 s. Peers within a rack make it
+possible within 1 s too.
 
 **Tests.** `HungHalfTest`, `DoubtedReporterTest` and `UnreportedIsolatedHostsTest` in `partition_test.cc`, and
 `test_half_of_the_hosts_go_down_although_they_send_beacons`. `PeerEvidenceTest`, `HungMajorityTest`, and the

@@ -89,10 +89,11 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
 }
 
 void Dispatcher::forward_notice(SubscriberId id, const Subscriber& subscriber, pb::DaemonNotice notice) {
-  if (notice.origin_time_ns() == 0) {
-    const feed::TimePoint time = stall_detector_.get_earliest_send_time(environment_.get_time());
-    notice.set_origin_time_ns(feed::encode_clock_reading(std::max(time, subscriber.opening_time)));
-  }
+  const feed::TimePoint now = environment_.get_time();
+  const feed::TimePoint origin_time =
+      notice.origin_time_ns() != 0 ? feed::decode_clock_reading(notice.origin_time_ns())
+                                   : std::max(stall_detector_.get_earliest_send_time(now), subscriber.opening_time);
+  notice.set_origin_time_ns(feed::encode_origin_time(origin_time, now));
   reporter_.report_notice(id, notice);
 }
 

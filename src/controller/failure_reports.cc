@@ -66,6 +66,8 @@ class FailureReports::ReportGraph {
     bool is_silent = false;
     bool reports_own_rack = false;
     bool is_reported_by_own_rack = false;
+    // Its own rack reports it, and enough hosts do so without those that a lost network could explain.
+    bool is_confirmed_by_own_rack = false;
     absl::flat_hash_set<const Rack*> reported_racks;
 
     bool is_up() const { return record != nullptr && record->up(); }
@@ -128,8 +130,10 @@ class FailureReports::ReportGraph {
 
   // Call after count_reporters(). Finds the racks and hosts that may be cut off, and updates both arguments.
   void find_suspects(SuspicionTimes& rack_times, SuspicionTimes& host_times, ServiceTime now) {
-    for (const auto& [id, daemon] : daemons_) {
-      if (daemon.reports_own_rack && daemon.is_reported_by_own_rack) ++daemon.rack->split_count;
+    for (auto& [id, daemon] : daemons_) {
+      if (!daemon.is_reported_by_own_rack) continue;
+      if (daemon.reports_own_rack) ++daemon.rack->split_count;
+      daemon.is_confirmed_by_own_rack = count_credible_hosts(daemon) >= required_host_count_;
     }
     update_suspicions(racks_, rack_times, now, [this](const Rack& rack) {
       return reports_most_racks(rack) || is_only_reporter_of_racks(rack) || reports_only_other_rack(rack) ||
@@ -152,8 +156,10 @@ class FailureReports::ReportGraph {
     if (is_cut_off_from(reporter, target) && target.reporting_rack_count < kImmediateRackCount) return true;
     // No loss of a rack's network explains a report against a healthy daemon of the same rack. It is doubted only if
     // the reports of its host would leave under 30% of the hosts up.
-    if (reporter.rack == target.rack && 10 * reporter.host_domain->reported_hosts.size() <= 7 * reports_.up_host_count_)
+    if (reporter.rack == target.rack && target.is_confirmed_by_own_rack &&
+        10 * reporter.host_domain->reported_hosts.size() <= 7 * reports_.up_host_count_) {
       return false;
+    }
     if (may_be_only_peer(reporter, target)) return true;
     // Failures that are scattered over the racks make each of them report most others.
     const bool is_scattered = destination.suspicion_duration && destination.get_suspicion() == 0;
@@ -203,6 +209,21 @@ class FailureReports::ReportGraph {
   }
 
  private:
+  // Counts the hosts of the reporters that nobody reports. One outside the rack of `target` must reach another rack,
+  // and its report must not be much later than that rack's, which would suggest a second fault.
+  static size_t count_credible_hosts(const Daemon& target) {
+    ServiceTime own_rack_time{};
+    for (const auto& [reporter, time] : target.reporters) {
+      if (reporter->rack == target.rack) own_rack_time = std::max(own_rack_time, time);
+    }
+    absl::flat_hash_set<std::string_view> hosts;
+    for (const auto& [reporter, time] : target.reporters) {
+      if (!reporter->reporters.empty() || time > own_rack_time + kReciprocalDelay) continue;
+      if (reporter->rack == target.rack || reporter->connectivity == kConnected) hosts.insert(reporter->host);
+    }
+    return hosts.size();
+  }
+
   // This needs no comparison of the racks, and no second reporter, which a daemon with one peer host would never get.
   static bool has_lost_all_links(const Daemon& target, ServiceTime now) {
     return std::ranges::any_of(target.reporters, [&](const auto& item) {
@@ -267,7 +288,7 @@ class FailureReports::ReportGraph {
         return break_tie(std::pair(source.up_count, source.name) > std::pair(destination.up_count, destination.name));
       }
       // The reports against a rack that is cut off may arrive seconds after its own.
-      if (!target.is_silent && !target.is_reported_by_own_rack && destination.get_suspicion() < kImmediateRackCount &&
+      if (!target.is_silent && !target.is_confirmed_by_own_rack && destination.get_suspicion() < kImmediateRackCount &&
           reports_most_racks(source)) {
         return kLongDelay;
       }

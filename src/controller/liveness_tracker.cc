@@ -74,7 +74,7 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
                        timers.hang_detector.is_hung(timers.state_start, listening_start_, now);
   reports_.set_silent(sender->id(), is_hung);
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
-  timers.has_late_shutdown = false;
+  if (notice.beacon()) timers.late_shutdown_time.reset();
   if (is_shutdown_of_boot(notice, *sender)) get_evidence(*sender).is_shutting_down = true;
 }
 
@@ -87,7 +87,9 @@ void LivenessTracker::add_late_notice(const pb::DaemonNoticeBatch::Entry& entry,
   if (entry.notice().failure_report().withdrawn()) add_failure_report(*sender, entry, now);
   DaemonTimers& timers = get_timers(*sender, now);
   timers.last_late_notice_time = now;
-  timers.has_late_shutdown = is_shutdown_of_boot(entry.notice(), *sender);
+  // A daemon still sends reports during its shutdown, but no periodic beacon.
+  if (entry.notice().beacon()) timers.late_shutdown_time.reset();
+  if (is_shutdown_of_boot(entry.notice(), *sender)) timers.late_shutdown_time = now;
 }
 
 void LivenessTracker::add_failure_report(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry,
@@ -188,9 +190,8 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
     const ServiceTime silence = get_silence(daemon);
     if (silence >= kMissedBeaconAge) {
       reports_.set_silent(daemon->id(), true);
-      // A daemon that has cancelled its shutdown would have sent another notice, perhaps to another leader.
-      const DaemonTimers& timers = get_timers(*daemon, now);
-      if (timers.has_late_shutdown && timers.last_late_notice_time >= listening_start_)
+      // A daemon that has cancelled its shutdown would have sent a beacon, perhaps to another leader.
+      if (get_timers(*daemon, now).late_shutdown_time >= listening_start_)
         get_evidence(*daemon).is_shutting_down = true;
     }
     if (silence < timeout) continue;

@@ -88,7 +88,8 @@ class LivenessTracker {
     HangDetector hang_detector{};
     uint64_t failure_report_sequence = 0;  // The highest that the daemon has sent.
     ServiceTime last_late_notice_time{};   // Its arrival.
-    bool has_late_shutdown = false;        // It is the latest notice.
+    // The arrival of a late shutdown that no beacon has followed.
+    std::optional<ServiceTime> late_shutdown_time{};
   };
 
   void add_failure_report(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);

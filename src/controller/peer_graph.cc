@@ -22,8 +22,9 @@ void PeerGraph::add_status_report(DaemonId primary_id, const pb::DaemonNotice::S
     if (pgs.size() >= kMaxPgsPerDaemon && !pgs.contains(key)) continue;
     Pg& pg = pgs[key];
     pg.report_time = now;
+    pg.is_clean = status.state() == pb::DaemonNotice::PgStatus::CLEAN;
     // A PG that is not clean may omit exactly the peers that its primary cannot reach.
-    if (status.state() == pb::DaemonNotice::PgStatus::CLEAN) pg.peer_ids.clear();
+    if (pg.is_clean) pg.peer_ids.clear();
     for (const DaemonId id : status.complete_daemon_ids()) {
       if (pg.peer_ids.size() < map::kMaxPlacementSize && std::ranges::count(pg.peer_ids, id) == 0)
         pg.peer_ids.push_back(id);
@@ -52,9 +53,17 @@ void PeerGraph::set_up_daemons(const std::vector<const fb::Daemon*>& up_daemons,
   }
 }
 
+bool PeerGraph::may_omit_peers(DaemonId id) const {
+  const auto pgs = pgs_.find(id);
+  return pgs != pgs_.end() && std::ranges::any_of(pgs->second, [](const auto& item) { return !item.second.is_clean; });
+}
+
 std::vector<PeerGraph::Host> PeerGraph::classify_links(const std::vector<FailedLink>& failed_links) const {
   absl::flat_hash_set<std::pair<size_t, DaemonId>> reports;  // The reporter's host index and the target.
   std::vector<Host> hosts(rack_indexes_.size());
+  const auto add_omitted_link = [this](Host& host, DaemonId id) {
+    host.has_failed_link = host.has_failed_link || may_omit_peers(id);
+  };
   for (const auto& [reporter_id, target_id] : failed_links) {
     const auto reporter = host_indexes_.find(reporter_id);
     const auto target = host_indexes_.find(target_id);
@@ -64,8 +73,8 @@ std::vector<PeerGraph::Host> PeerGraph::classify_links(const std::vector<FailedL
     }
     reports.emplace(reporter->second, target_id);
     // No status report names a link that failed before this leader's election.
-    hosts[reporter->second].has_failed_link |= pgs_.contains(reporter_id);
-    hosts[target->second].has_failed_link |= pgs_.contains(target_id);
+    add_omitted_link(hosts[reporter->second], reporter_id);
+    add_omitted_link(hosts[target->second], target_id);
   }
   for (const auto& [primary_id, pgs] : pgs_) {
     const auto primary = host_indexes_.find(primary_id);

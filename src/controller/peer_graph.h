@@ -38,6 +38,7 @@ class PeerGraph {
   struct Pg {
     absl::InlinedVector<DaemonId, 4> peer_ids;
     ServiceTime report_time{};
+    bool is_clean = false;
   };
   // Of its links to other racks.
   struct Host {
@@ -45,6 +46,8 @@ class PeerGraph {
     bool has_working_link = false;
   };
 
+  // The daemon reports a PG that is not clean, and so may have peers that it does not name.
+  bool may_omit_peers(DaemonId id) const;
   // Returns the hosts by index.
   std::vector<Host> classify_links(const std::vector<FailedLink>& failed_links) const;
 

@@ -20,6 +20,10 @@ uint64_t encode_clock_reading(TimePoint time) { return std::max<int64_t>(time.ti
 
 TimePoint decode_clock_reading(uint64_t clock_ns) { return TimePoint(Duration(std::min(clock_ns, uint64_t{1} << 62))); }
 
+uint64_t encode_origin_time(TimePoint origin_time, TimePoint now) {
+  return origin_time < now - kMaxNoticeAge ? kExpiredOriginTimeNs : encode_clock_reading(origin_time);
+}
+
 void SenderClock::add_reading(uint64_t clock_ns, TimePoint earliest_time, TimePoint now) {
   const TimePoint time = has_reading() ? std::max(earliest_time, convert_time(clock_ns, now)) : earliest_time;
   offset_ = std::min(time, now) - decode_clock_reading(clock_ns);

@@ -13,6 +13,11 @@ uint64_t encode_clock_reading(TimePoint time);
 // Limits the reading, so that no sum of a reading and an offset overflows.
 TimePoint decode_clock_reading(uint64_t clock_ns);
 
+// The `origin_time_ns` of a notice that is older than kMaxNoticeAge. It needs no conversion, so it keeps its meaning
+// behind a relay of release 0.4.
+inline constexpr uint64_t kExpiredOriginTimeNs = 1;
+uint64_t encode_origin_time(TimePoint origin_time, TimePoint now);
+
 // Converts the times of one sender to the earliest local times that its round trips permit. One-way readings could not
 // distinguish a lasting latency from a clock that has stopped, as in a frozen virtual machine.
 class SenderClock {

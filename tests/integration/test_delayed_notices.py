@@ -14,6 +14,7 @@ from harness.signed_hello import SignedConnection
 from harness.slow_link import SlowLink
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, send_hello
 from harness.upgrades import transfer_leadership
+from test_guard_upgrade import OLD_PROGRAM
 
 MAX_NOTICE_AGE_S = 3
 
@@ -86,8 +87,17 @@ def get_expired_origin_time():
     return read_clock() - 100 * 10**9
 
 
-def test_report_that_waited_in_a_paused_agent_is_ignored(cluster, open_client, public_key):
+@pytest.mark.parametrize("has_old_relay", [False, True])
+def test_report_that_waited_in_a_paused_agent_is_ignored(cluster, open_client, public_key, has_old_relay):
     create_daemon(cluster, 0, public_key=public_key)
+    if has_old_relay:
+        if "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ:
+            pytest.skip("set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)")
+        cluster.add_relay("old").start(OLD_PROGRAM)
+
+    def list_session_relays():
+        return [item.get("relay") for item in cluster.members[0].get("/v1/sessions").json["items"]]
+
     with Host(cluster, "host0") as host:
         driver = open_client(daemon_id=0, client_name="", agent_socket=host.agent.socket_path)
         driver.call_method("boot_daemon", addresses=["192.0.2.1:6800"])
@@ -99,6 +109,8 @@ def test_report_that_waited_in_a_paused_agent_is_ignored(cluster, open_client, p
             pgs = [[1, 0, 2, [0], 100]] if has_clean_pg else []
             driver.call_method("report_status", epoch=epoch, used_bytes=used_bytes, capacity_bytes=100, pgs=pgs)
 
+        if has_old_relay:
+            wait_until(lambda: list_session_relays() == ["old"], "the agent's move to the standalone relay")
         assert count_clean_pgs(cluster, send_report, 1) == 0
         with delay_notices([host.agent.process.pid]):
             send_report(2, True)
@@ -200,6 +212,7 @@ def test_report_behind_a_lasting_latency_is_ignored_but_not_after_a_stopped_cloc
         connection.send_hello(credentials, has_clock_nonces=True, nonce=nonce)
         expect_event(connection, "heartbeat")
         send_report = make_report_sender(follower, connection)
+        connection.send_request(confirmation_request={"nonce": read_earlier_clock()})
         send_report(1, True, read_earlier_clock())
         assert count_clean_pgs(cluster, send_report, 2) == 0
 

@@ -228,7 +228,10 @@ void SessionTable::forward_notice(const SessionRecord& daemon, const pb::DaemonN
     ++context_.counters.forwarded_notice_count;
     pb::DaemonNotice forwarded = notice;
     if (needs_hello_features) forwarded.mutable_boot()->set_features(daemon.identity.features);
-    forwarded.set_origin_time_ns(encode_clock_reading(find_origin_time(*daemon.downstream, notice)));
+    if (notice.origin_time_ns() != kExpiredOriginTimeNs) {
+      forwarded.set_origin_time_ns(
+          encode_origin_time(find_origin_time(*daemon.downstream, notice), context_.host.get_time()));
+    }
     context_.upstream.forward_notice(daemon, forwarded);
   }
 }

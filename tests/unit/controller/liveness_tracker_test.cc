@@ -172,6 +172,18 @@ TEST_F(Liveness, LateShutdownCountsUnlessAnotherNoticeFollows) {
   EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0,"reason":"shutdown")")));
 }
 
+TEST_F(Liveness, LateShutdownCountsAlthoughReportsFollow) {
+  auto entry = make_entry(0);
+  entry.mutable_notice()->set_shutdown(true);
+  tracker.add_late_notice(entry, now);
+  entry.mutable_notice()->mutable_failure_report()->set_target_id(5);
+  tracker.add_late_notice(entry, now);
+  entry.mutable_notice()->mutable_status_report();
+  tracker.add_notice(entry, now);
+  advance_time(15s, 1);
+  EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0,"reason":"shutdown")")));
+}
+
 TEST_F(Liveness, FailureNamesItsFirstReportersUnlessTheModuleRejectsThem) {
   daemons[0].features = 1;
   set_up_state(0, true);

@@ -362,6 +362,10 @@ class PeerEvidenceTest : public TrackerTest {
       }
     }
     if (hung_ids.contains(id)) return;
+    for (int index = status.pgs_size() - 1; index >= 0; --index) {
+      if (ids_without_pgs.contains(id) || ids_without_pgs.contains(status.pgs(index).pg()))
+        status.mutable_pgs()->DeleteSubrange(index, 1);
+    }
     *entry.mutable_notice()->mutable_status_report() = status;
     if (!daemons[id].up) entry.mutable_notice()->mutable_boot();
     tracker.add_notice(entry, now);
@@ -388,7 +392,7 @@ class PeerEvidenceTest : public TrackerTest {
   }
 
   std::set<std::pair<DaemonId, DaemonId>> links, reported_links;
-  Ids hung_ids, down_ids;
+  Ids hung_ids, down_ids, ids_without_pgs;
   pb::DaemonNotice::PgStatus::State active_state = pb::DaemonNotice::PgStatus::CLEAN;
 };
 
@@ -502,6 +506,40 @@ TEST_F(PeerEvidenceTest, DaemonThatItsOwnRackReportsGoesDownAfterTwoSeconds) {
   run_for(2s);
   start_reports({2, 3}, {0, 1});
   EXPECT_THAT(run_for(2250ms), testing::Contains(1));
+}
+
+TEST_F(PeerEvidenceTest, OneReportWithinARackDoesNotConfirmThoseOfAnIsolatedRack) {
+  create_racks({2, 2, 2, 2});
+  add_peers({0, 1, 3}, {2, 4, 5, 6, 7});
+  add_peers({2}, {4, 6});
+  run_for(2s);
+  start_reports({3}, {2});
+  start_reports({0, 1}, {2, 4, 5, 6, 7});
+  EXPECT_EQ(run_for(8s), Ids());
+  start_reports({2, 4, 5, 6, 7}, {0, 1});
+  EXPECT_EQ(run_for(100s), (Ids{0, 1}));
+}
+
+TEST_F(PeerEvidenceTest, OldReportWithinARackDoesNotConfirmThoseOfARackThatSeemsConnected) {
+  create_racks({2, 2, 2, 2});
+  add_peers({0, 1, 3}, {2, 4, 5, 6, 7});
+  add_peers({2}, {4, 6});
+  start_reports({3}, {2});
+  run_for(20s);
+  start_reports({0, 1}, {2, 4, 5, 6});
+  EXPECT_EQ(run_for(8s), Ids());
+}
+
+TEST_F(PeerEvidenceTest, RackWithoutPgsDoesNotCountAsCutOff) {
+  create_racks({3, 3, 3});
+  ids_without_pgs = {6, 7, 8};
+  add_peers({0, 1, 2}, {3, 4, 5, 6, 7, 8});
+  run_for(2s);
+  start_reports({0, 1, 2}, {4, 5, 6, 7, 8});
+  start_reports({6, 7, 8}, {0, 1, 2});
+  run_for(12s);
+  start_reports({3, 4, 5}, {0, 1, 2});
+  EXPECT_EQ(run_for(100s), (Ids{0, 1, 2}));
 }
 
 // Expected failure: if the other links are reported later or are not probed, these notices equal those of a hang of
