@@ -174,6 +174,8 @@ void SnapshotExchange::continue_transfers(size_t unwritten_bytes, bool is_public
   });
   std::erase_if(refusal_times_, [&](const auto& refusal) { return context_.now - refusal.second >= kIdleTimeout; });
   if (download_ && context_.now - download_->activity_time >= kIdleTimeout) download_.reset();
+  // The outage may be this member's. The core proposes another sender if only the current one is unreachable.
+  if (download_ && !context_.is_reachable(download_->sender_id)) download_->silence_start_time = context_.now;
   if (unwritten_bytes > kMaxUnwrittenBytes || is_publication_backlogged) return backfill_.restart_gap_timeout();
   if (!download_) {
     is_state_changed_ |= backfill_.send_request();

@@ -70,5 +70,34 @@ TEST_P(SlowSender, RestartedMajorityDownloadsTheSnapshotFromAFasterPeer) {
   }
 }
 
+TEST(SlowLink, OutageOfTheReceiverDoesNotReplaceItsSender) {
+  spdlog::set_level(spdlog::level::off);
+  Scheduler scheduler(0);
+  ClusterOptions options;
+  options.settings.paxos.retained_bytes = 1000;
+  Cluster cluster(scheduler, options);
+  Client client(cluster);
+  const std::vector<Machine*> machines = cluster.get_machines();
+  ASSERT_TRUE(client.wait_for_write(machines, 1s));
+  scheduler.run_for(500ms);
+  Machine* const leader = cluster.find_leader();
+  Machine* const receiver = machines[leader == machines[4] ? 3 : 4];
+  const auto set_receiver_links = [&](Network::LinkState state) {
+    for (const Machine* machine : machines) {
+      if (machine != receiver) cluster.get_network().set_pair_state(machine->get_id(), receiver->get_id(), state);
+    }
+  };
+  receiver->crash_process(/*closes_connections=*/true);
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(client.wait_for_write({leader}, 5s));
+  // Only the leader can complete the download, and its first chunk is lost.
+  for (Machine* machine : machines) machine->set_history_read_latency(machine == leader ? 900ms : 600s);
+  receiver->start_process();
+  scheduler.run_for(500ms);
+  set_receiver_links(Network::LinkState::kDropping);
+  scheduler.run_for(8s);
+  set_receiver_links(Network::LinkState::kOpen);
+  EXPECT_TRUE(scheduler.run_until([&] { return receiver->get_node()->has_quorum(); }, 10s));
+}
+
 }  // namespace
 }  // namespace clustermap::simulation
