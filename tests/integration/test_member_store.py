@@ -52,12 +52,14 @@ def wait_until_roles_map_the_replica(member):
             # Only changes advance a compaction, whose target is a fifth segment. A retained generation would stay.
             member.send_command(make_key_replacement("compactor"))
         executors = [mappings for mappings in list_role_mappings(member, "worker") if mappings]
-        # The controller and a relay read every section but `system`.
+        # A relay reads every section but `system`, in which the controller needs the commit times of fences.
         return (
             len(replica) == 4
             and gateway == dict.fromkeys(replica, "r--s")
             and executors == [gateway] * 4
-            and controller.items() == relay.items() < gateway.items()
+            and controller == gateway
+            and len(relay) == 3
+            and relay.items() < gateway.items()
         )
 
     wait_until(has_expected_mappings, "every role to map the replica's current segments")
