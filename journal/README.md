@@ -141,12 +141,14 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A client showed an owner, but was not protected](owner-without-protection.md)
 - [A client whose sections changed never left a stale relay](changed-sections-behind-stale-relay.md)
 - [A client with a restricted grant could not load its own cache](cache-with-restricted-grant.md)
+- [A crash loop left health `ok`](crash-loop-left-health-ok.md)
 - [A cut-off member denied an acknowledged epoch](stale-member-denied-an-epoch.md)
 - [A daemon of the example store answered for the previous owner of its port](store-reused-address.md)
 - [A daemon's only process reported that it was replaced](boot-on-stale-map-reported-replaced.md)
 - [A daemon's regular status interval counted as a hang](regular-status-interval-counted-as-hang.md)
 - [A damaged MANIFEST dropped request ids silently](damaged-manifest-dropped-request-ids.md)
 - [A damaged members.bin stopped a member](damaged-members-file.md)
+- [A delayed shutdown notice was lost](delayed-shutdown-was-lost.md)
 - [A delayed status report replaced a newer one](delayed-report-replaced-a-newer-one.md)
 - [A delayed withdrawal left its failure report in force](delayed-withdrawal-was-ignored.md)
 - [A direct client never received a section that its grant gained](widened-grant-at-direct-client.md)
@@ -168,6 +170,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A forked child kept the cache's lock](forked-child-keeps-cache-lock.md)
 - [A forked child's new client deadlocked](forked-child-inherited-held-locks.md)
 - [A fresh map lacked a requested section](fresh-map-lacked-section.md)
+- [A full disk disabled the quarantine](full-disk-disabled-the-quarantine.md)
 - [A full log pipe blocked every role](blocked-log-pipe.md)
 - [A higher min_size stopped a degraded PG](raised-min-size-stopped-io.md)
 - [A history page carried the epoch that fenced its receiver](history-page-with-fencing-epoch.md)
@@ -175,14 +178,18 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A hung canary stopped the feed, and health stayed `ok`](hung-role-was-not-restarted.md)
 - [A joining member keeps asking a source that refuses its snapshot](snapshot-source-with-a-gap.md)
 - [A killed library's successor had no cached map without the mark's copy](successor-lacked-mark-copy.md)
-- [A lasting latency hides the age of notices (open)](lasting-latency-hides-notice-age.md)
+- [A lagging member kept a source with a hung disk or a slow link](catch-up-kept-a-faulty-source.md)
+- [A lasting latency hid the age of notices](lasting-latency-hides-notice-age.md)
+- [A leader that could not commit was never replaced](leader-without-commit-progress.md)
 - [A learner that never started blocked the recovery of all voters](learner-blocked-recovery.md)
 - [A library call in an exit handler overwrote the heap](library-call-in-exit-handler.md)
 - [A list of the latest epochs ended at 1,000](latest-epochs-limited-to-one-page.md)
 - [A long poll outlived its token and its quorum](long-poll-outlived-token.md)
 - [A loss of data was judged by an outdated configuration](loss-judged-by-old-configuration.md)
+- [A lost daemon blocked the example store after a restore](lost-daemon-blocked-a-restored-store.md)
 - [A malformed deny list left a running subscriber without a source](malformed-deny-list-at-reconnection.md)
 - [A malformed deny list made the Python client keep a retired CA](python-client-kept-retired-ca.md)
+- [A malformed hello blocked a relay on a full log pipe](protobuf-bypassed-the-log-queue.md)
 - [A member of another release refused the retry of a finalization](finalization-retry-refused-by-other-release.md)
 - [A member reloaded a certificate that its own CA file rejects](untrusted-certificate-was-reloaded.md)
 - [A member that missed replacements never asked the new members](lagging-member-and-new-peers.md)
@@ -190,40 +197,50 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A member with a new disk ignored its updated config.toml](empty-member-ignored-its-updated-config.md)
 - [A member without a store crash-looped on a full disk](no-space-for-a-new-store.md)
 - [A member without quorum denied a valid token](stale-node-denied-a-credential.md)
+- [A moved member that had booted kept its old certificate](moved-member-kept-its-old-certificate.md)
 - [A new import counted its own batches as resumed](new-import-counted-as-resumed.md)
 - [A new leader booted isolated daemons](new-leader-booted-isolated-daemons.md)
 - [A new leader counted dead daemons as copies](new-leader-counted-dead-daemons.md)
 - [A new leader counted voters with stalled disks](new-leader-counted-stalled-voters.md)
 - [A new leader gave each principal its full budget for poison](new-leader-forgot-fault-tokens.md)
+- [A new leader marked the only peer of an isolated rack down](new-leader-lacked-failed-links.md)
 - [A new leader started its own four failure epochs](new-leader-restarted-failure-batches.md)
 - [A node reloaded a certificate for another host or relay](certificate-for-another-node-was-reloaded.md)
 - [A notice's origin time overflowed before the agent's first answer](notice-time-before-first-ping.md)
 - [A past map could end the application](past-map-ran-without-a-trial.md)
 - [A past map failed with a false hash mismatch](past-map-after-narrowed-grant.md)
 - [A paused agent got its healthy daemon marked down](hung-agent-marks-daemon-down.md)
+- [A paused or stale gateway judged tokens by its own clock](stale-gateway-used-own-clock.md)
 - [A pool that had left its daemons blocked no erasure](moved-pool-counted-as-unplaced.md)
 - [A power loss after a restore ended the restored quorum](restored-store-was-not-synced.md)
 - [A power loss erased the evidence of a member's votes](unsynced-progress-mark.md)
 - [A process that was paused during its boot took the id back](paused-boot-takes-id-back.md)
+- [A rack without PGs counted as cut off](rack-without-pgs-counted-as-cut-off.md)
 - [A rack's relay blocked features, and an enroller's agent spoke for daemons](invented-sessions-and-enrolled-agents.md)
 - [A rack's relay dropped the boot of a daemon that it had admitted](rack-relay-dropped-boot-without-features.md)
 - [A rack's relay exceeded its request limit](rack-relay-request-limit.md)
 - [A read error truncated the example store's journal](store-journal-read-error.md)
 - [A reader could block every barrier of a member](reader-blocked-barriers.md)
+- [A reboot during the restore runbook started a member with its old store](reboot-during-restore-runbook.md)
 - [A record that failed native code was committed](committed-record-failed-native-code.md)
+- [A relay of 0.4 hid the age of a notice](old-relay-hid-the-age-of-a-notice.md)
 - [A relay offered an older epoch after a power loss](older-epoch-after-power-loss.md)
 - [A removed daemon kept serving by peering](denied-daemon-kept-serving.md)
 - [A repeated `undo` reported an applied request as rejected](undo-reported-applied-as-rejected.md)
 - [A repeated import applied earlier batches again](import-applied-batches-again.md)
 - [A repeated restore deleted a recreated credential](restore-deleted-a-recreated-credential.md)
+- [A repeated restore forgot a directory that the first had read](repeated-restore-forgot-a-directory.md)
 - [A repeated restore revived revoked credentials](repeated-restore-revived-credentials.md)
 - [A repeated step of the restore runbook renamed running members' stores](repeated-restore-step-renamed-stores.md)
+- [A repeated token command called an invalid secret valid](repeated-token-command-printed-an-invalid-secret.md)
 - [A report of an earlier interval counted again](report-of-an-earlier-interval.md)
 - [A report that began while its sender was down never counted](void-failure-reports.md)
+- [A restarted daemon inherited its predecessor's hang timer](restarted-daemon-inherited-hang-timer.md)
 - [A restarted majority waited for its lagging member's history](history-download-delayed-quorum.md)
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
 - [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
 - [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
+- [A restore did not check its records](restore-did-not-check-records.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
 - [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
 - [A restore dropped the owner of a revoked client's fences](restore-dropped-fence-owner.md)
@@ -235,8 +252,8 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore miscorrected a log entry](restore-miscorrected-a-log-entry.md)
 - [A restore misjudged the history of a cache](restore-misjudged-the-history-of-a-cache.md)
 - [A restore readmitted a removed member](restore-readmitted-a-removed-member.md)
-- [A restore repeats a revocation that a cache's history had superseded (open)](restore-repeats-a-revocation-after-a-cache.md)
-- [A restore repeats the deletion that an earlier restore's cache showed (open)](restore-repeats-a-cached-deletion.md)
+- [A restore repeats a revocation that a cache's history had superseded](restore-repeats-a-revocation-after-a-cache.md)
+- [A restore repeats the deletion that an earlier restore's cache showed](restore-repeats-a-cached-deletion.md)
 - [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
 - [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
 - [A restore took an inherited absence for a new deletion](restore-took-an-inherited-absence-for-a-deletion.md)
@@ -244,6 +261,8 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore with a slow clock reused numbers](restore-with-a-slow-clock-reused-numbers.md)
 - [A restored cluster needed all its members](restore-needed-all-members.md)
 - [A restored map exceeded its budget](restore-exceeded-the-budget.md)
+- [A resumed import restored a removed daemon with the key of `daemon.replace`](import-restored-a-replaced-key.md)
+- [A resumed import succeeded although a fence of its file was missing](import-ignored-a-missing-fence.md)
 - [A retry whose request id was trimmed was applied again](retry-after-trimming.md)
 - [A retry without quorum exited with 5 instead of 6](retry-without-quorum-exited-with-5.md)
 - [A reused pool id changed a past epoch](reused-pool-id-changed-a-past-epoch.md)
@@ -269,11 +288,14 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A subscriber without the topology section ignored revocations](revocations-without-topology.md)
 - [A timeout in the leader's queue was answered `unknown`](batched-queue-timeout-was-unknown.md)
 - [A token lifted the fences of another pool's revoked client](pool-scope-ended-at-revocation.md)
-- [A trial runs the application's `pthread_atfork` handlers](trial-runs-fork-handlers.md)
+- [A trial hung on an inherited lock of tcmalloc](trial-polled-an-inherited-lock.md)
+- [A trial ran the application's `pthread_atfork` handlers](trial-runs-fork-handlers.md)
+- [A voter that downloaded a snapshot blocked a removal](downloading-voter-blocked-a-removal.md)
 - [After a write error, an idle cache stayed empty](cache-after-write-error.md)
 - [An acting set stayed longer than a lowered size](acting-set-longer-than-size.md)
 - [An agent kept the credential of a removed standby](agent-kept-credential-of-removed-standby.md)
 - [An agent that was cut off for 7 days admitted nobody](expired-agent-credential.md)
+- [An agent without memory took any rewrite of a record for its repair](rewritten-record-counted-as-repaired.md)
 - [An agent's lack of memory stranded its subscribers](agent-without-memory-stranded-subscribers.md)
 - [An application's `pthread_atfork` handler deadlocked with the library's](fork-handler-deadlock.md)
 - [An application's fork() blocked the library's event loop](concurrent-fork-blocked-trial.md)
@@ -281,10 +303,13 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An archived store reverted a rotation](archived-store-reverted-a-rotation.md)
 - [An edited process count made a member look silent](edited-relay-process-count.md)
 - [An empty high-water mark counted as epoch 0](empty-high-water-mark.md)
+- [An empty sender was recorded as the origin of a snapshot](empty-sender-became-import-origin.md)
 - [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
+- [An epoch from `published.bin` hid the history](recovered-epoch-hid-the-history.md)
 - [An idle cluster with slow disks refused key denials and removals](slow-disks-refused-key-denial.md)
 - [An ignored status report left the earlier one in force](delayed-status-report-left-earlier-one.md)
-- [An import that is resumed across a finalization repeats batches (open)](import-resumed-across-a-finalization.md)
+- [An import that is resumed across a finalization repeats batches](import-resumed-across-a-finalization.md)
+- [An import that the tool of 0.4 started after the finalization was applied again](import-by-the-old-tool-after-a-finalization.md)
 - [An import with another token repeated an interrupted batch](import-repeated-an-interrupted-batch.md)
 - [An inactive PG cleared its pool's quota flag](inactive-pg-cleared-quota-flag.md)
 - [An interrupted `token rotate` lost the new secret](interrupted-rotation-lost-secret.md)
@@ -294,20 +319,25 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An old cache revived a replaced key](old-cache-revived-a-replaced-key.md)
 - [An old copy blocked a PG of the example store](store-old-copy-blocks-peering.md)
 - [An outage between a command's timestamp and its commit](outage-between-proposal-and-commit.md)
+- [An outage of the receiver replaced a healthy snapshot sender](outage-replaced-a-healthy-snapshot-sender.md)
 - [An update hid a change of the subscriber's sections](changed-sections-without-gap.md)
 - [An upgraded member with a full file system stopped voting](epoch-file-needed-free-space.md)
 - [Any blocked PG failed every barrier](blocked-pg-failed-every-barrier.md)
 - [Any orchestrator could lift the fences of a revoked client](revoked-client-fences-lifted.md)
+- [Barriers failed while most daemons were down and one was marked lost](stopped-majority-blocked-barriers.md)
 - [Before the finalization, a restarted majority waited for the whole history](pending-upgrade-delayed-quorum.md)
 - [Bulk writes let the slowest rack's daemons turn stale](slow-rack-turns-stale.md)
+- [Cancelling a thread in `fork()` deadlocked the library](cancelled-fork-deadlocked-the-library.md)
 - [Copies of high-water marks accumulated in shared memory](mark-copies-accumulated.md)
 - [Daemons that hung but sent beacons stayed up](hung-daemons-stayed-up.md)
 - [Daemons that were added after the backup blocked the example store](store-new-daemons-after-restore.md)
 - [Delayed notices counted as current](delayed-notices-counted-as-current.md)
 - [Dry runs wrote version 0](dry-run-wrote-version-zero.md)
 - [Empty members adopted the history of a member that missed a restore](empty-members-adopted-an-abandoned-history.md)
+- [Equally slow disks refused concurrent writes](slow-disks-refused-concurrent-writes.md)
 - [Evidence survived a change of placement](evidence-ignored-placement.md)
 - [Failed daemons that stayed up counted as copies](failed-daemons-counted-as-copies.md)
+- [Four tests failed on a loaded machine](tests-failed-on-a-loaded-machine.md)
 - [Health showed no `slow_disk` while a majority's disks stalled](stalled-majority-hid-slow-disk.md)
 - [Health was `ok` while a member's relay process hung](silent-member-roles.md)
 - [Idle and replaced disks blocked the example store after a restore](store-idle-and-replaced-disks-after-restore.md)
@@ -315,9 +345,12 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Lowered weights evaded the 75% minimum](restored-weights-evaded-the-in-ratio.md)
 - [Members that together had every request id could not complete each other](archive-download-discarded-results.md)
 - [No PG peered after a restore](restore-blocked-peering.md)
+- [One cut link between followers failed their barriers](barrier-behind-cut-link.md)
 - [One fast clock erased the request ids of a majority](fast-clock-erased-request-ids.md)
+- [One import deleted the progress of another from the same path](imports-from-one-path-shared-progress.md)
 - [One principal's reads of a result disconnected the gateway](result-reads-disconnected-gateway.md)
 - [One reader of history deposed a leader with a slow disk](history-reads-on-slow-disk.md)
+- [One report within a rack confirmed those of an isolated rack](one-report-within-a-rack-confirmed-an-isolated-rack.md)
 - [One slow host limited all bulk writers](slow-host-limited-writers.md)
 - [One slow plan blocked every plan of a member](slow-plan-blocked-planner.md)
 - [One stale member suppressed `ClustermapRackDown`](stale-member-suppressed-rack-alert.md)
@@ -325,10 +358,13 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Only the id range limited the number of learners](unlimited-learners.md)
 - [Past maps failed at once while one member was cut off](past-map-from-lagging-member.md)
 - [Paused subscribers each keep a copy of the map](paused-subscribers-keep-maps.md)
+- [Python's `get_object_mapping` gave a wrong PG for a `str`](text-object-name-gave-a-wrong-pg.md)
 - [Reads of past epochs disconnected a rack's relay](history-reads-disconnected-a-rack-relay.md)
 - [Release 0.2 accepts a daemon that serves by peering, and needs `force` during its upgrade](old-programs-before-a-rollback.md)
 - [Removals left a majority without request ids](removal-left-majority-without-request-ids.md)
 - [RocksDB could report a missing write-ahead log in a healthy store](false-missing-wal.md)
+- [Step 2 of the restore could not be repeated after a refusal](refused-restore-step-was-not-repeatable.md)
+- [Successive boots or removals starved every barrier](successive-boots-starved-barriers.md)
 - [The Python `BlocklistEntry` lacked a field of the schema](python-record-lacked-fence-ttl.md)
 - [The Python client drew final conclusions from partial answers](python-client-gave-up-on-other-members.md)
 - [The Python client forgot its deny list](python-client-forgot-deny-list.md)
@@ -336,12 +372,16 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The Python client read another process's response](python-client-read-another-process-response.md)
 - [The Python subscriber swallowed a signal and lost a record](python-subscriber-swallowed-signal.md)
 - [The balancer stopped 1.14 PGs from a share](balancer-stopped-early.md)
+- [The cache's list of revocations had no checksum](cached-revocations-had-no-checksum.md)
 - [The capacity check took an erasure shard for a whole copy](capacity-check-overestimated-erasure-pools.md)
+- [The check of the writes ignored the rest of the map](write-check-ignored-the-map.md)
 - [The check of the writes rejected a valid batch](write-check-rejected-valid-batch.md)
+- [The check's placements delayed fences and rejected valid pools](placement-check-delayed-fences.md)
 - [The checkpoint of an import blocked it](import-checkpoint-blocked-imports.md)
 - [The example store accepted another daemon's disk](store-exchanged-disks.md)
 - [The example store read an old value after the replace of a running primary](store-lease-of-replaced-primary.md)
 - [The fault test tolerated what the manual forbids](fault-checks-were-loosened.md)
+- [The fill of a failed host ignored its step limit](fill-of-failed-host-ignored-steps.md)
 - [The first step of a fill returned every overridden PG](fill-returned-overridden-pgs-at-once.md)
 - [The healthy side of a partition was marked down](healthy-side-marked-down.md)
 - [The largest daemons could be drained together in small steps](largest-daemons-shrank-together.md)
@@ -352,6 +392,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The library needed memory to recover from a lack of it](recovery-needed-memory.md)
 - [The library wrote log lines to the application's standard output](library-logs-to-standard-output.md)
 - [The newest map ended a direct subscriber at every start](newest-map-crash-looped-application.md)
+- [The owner of a fence went stale across a rollback to 0.4](fence-owner-outlived-a-rollback.md)
 - [The poison of several tokens occupied all of a gateway's workers](poison-of-several-tokens-occupied-all-workers.md)
 - [The printed `command cancel` failed after the rotation of its own token](cancel-hint-after-own-rotation.md)
 - [The recording of revocations failed silently](recording-of-revocations-failed-silently.md)
@@ -359,11 +400,15 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The rename of a pool changed past epochs](pool-rename-changed-past-epochs.md)
 - [The repetition of an incomplete import restored credentials](incomplete-import-restored-credentials.md)
 - [The restore runbook copied a link in place of the data](runbook-copied-a-link-to-the-data.md)
+- [The restore runbook repeated fences before replacements](restore-runbook-fenced-before-replacements.md)
 - [The retry of a poison command could be refused forever](repeated-poison-was-refused-forever.md)
+- [The retry of an acknowledged revocation got `unknown` without quorum (partly open)](acknowledged-revocation-became-unknown.md)
 - [The retry of an applied cluster operation was refused](cluster-operation-retry-refused.md)
+- [The reversal of a drain ignored the step limit](drain-runbook-filled-before-mark-in.md)
 - [The rollback of a member's whole directory started a second history](whole-directory-rollback.md)
 - [The sources of moved members started again](old-copies-of-moved-members.md)
 - [The status page showed outdated values as current](status-page-outdated-values.md)
+- [The status page's Pause showed an error after a restore](paused-epoch-list-failed-after-restore.md)
 - [The tests of an unknown field used a declared one](unknown-field-test-used-declared-slot.md)
 - [The token limit counted previous secrets, and blocked `token recover`](token-limit-counted-secrets.md)
 - [The upgrade test required an attachment that the library refuses](upgrade-test-required-a-refused-agent.md)
@@ -374,6 +419,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Two faults at once marked healthy racks down](two-faults-marked-healthy-racks-down.md)
 - [Voters with stalled disks counted as responsive](stalled-voters-counted-as-responsive.md)
 - [Where the documents promised less than the brief, or contradicted each other](promise-discrepancies.md)
+- [With the token in a pipe, `--wait` failed after applying a fence](token-pipe-was-read-twice.md)
 - [Without reports, commands went below min_size](min-size-without-reports.md)
 - [`--ttl 6M` meant six minutes](duration-in-months.md)
 - [`DaemonPgs` missed an interval within a gap](daemon-pgs-after-gap.md)
@@ -384,8 +430,12 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [`lost_epoch` was below the epoch of `daemon.mark_lost`](lost-epoch-below-command.md)
 - [`member wait` ignored `history_incomplete`](member-wait-ignored-incomplete-history.md)
 - [`memory_limit_low` showed only on the affected member](memory-warning-was-not-shared.md)
+- [`module_interpreted` outlasted the finalization](interpreter-warning-outlasted-finalization.md)
 - [`tokens.bin` lost revocations](token-file-lost-revocations.md)
+- [`undo` compared a pool's current name with former ones](undo-ignored-former-pool-names.md)
+- [`undo` computed a fence's TTL by the local clock](undo-shortened-a-fence.md)
 - [`undo` deleted a pool that nobody had reported empty](undo-deleted-unreported-pool.md)
 - [`undo` dropped the owner of a fence](undo-dropped-fence-owner.md)
 - [`undo` lifted the restriction of an enroller's agent](undo-lifted-an-agents-restriction.md)
+- [`undo` succeeded without restoring a field](undo-did-not-check-its-result.md)
 - [`undo` succeeded without restoring exactly its command](undo-was-inexact.md)

@@ -36,3 +36,5 @@ without a result once its deadline has passed. Test: `Outage.InheritedCommandWit
 Still open: a result that a member had accepted before the outage. A new leader that finds it in phase 1 cannot always tell
 whether a majority had accepted it, and so whether it was acknowledged and published. It must adopt it. A second round that
 confirms the age has the same window after its own proposal.
+
+`test_member_store.py` asserted that the controller maps no `system` section. It now requires exactly all four for it, and three for a relay.
