@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import time
 
@@ -21,6 +22,7 @@ from test_guard_upgrade import OLD_PROGRAM
 from test_import_resumption import UNSAFE_COMMAND, list_values, make_attributes, overwrite_attributes, write_commands
 from test_missed_restore import check_partial_snapshot_is_discarded, restore_without_last_member
 from test_restricted_authority import AGENT_PUBLIC_KEY, connect_as_agent, enroll_agent, is_daemon_up, make_session
+from test_snapshot_transfer import send_batch, start_behind_links
 from test_undo_exactness import apply_alone
 
 OLD_RECORDING_INTERVAL_S = 0.2
@@ -332,3 +334,33 @@ def test_report_that_waited_in_a_paused_member_is_ignored(upgrading_cluster):
         with delay_notices(member.find_process_ids("relay")):
             send_report(2, True)
         check_promise(count_clean_pgs(upgrading_cluster, send_report, 3) == 0, "the delayed report counts")
+
+
+@pytest.mark.parametrize(
+    "program",
+    ["clustermapd", pytest.param(OLD_PROGRAM, marks=mark_known_issue("release 0.4 does not identify its history"))],
+    ids=["new", "old"],
+)
+def test_empty_member_continues_its_download_from_another_sender(create_cluster, program):
+    cluster = create_cluster(program, settings={"replica": {"retained_log_bytes": 2000}})
+    receiver = cluster.members[0]
+    receiver.terminate()
+    shutil.rmtree(receiver.data_directory)
+    for number in range(40):
+        send_batch(cluster, number)
+    cluster.wait_for_convergence()
+    cluster.kill_nodes(cluster.members[2:])
+    receiver.program = "clustermapd"
+    with contextlib.ExitStack() as stack:
+        links = start_behind_links(cluster, stack, 300_000)
+        wait_until(
+            lambda: any(b"batch-0" in file.read_bytes() for file in receiver.data_directory.glob("store/*.log")),
+            "the first batch in the write-ahead log",
+        )
+        cluster.members[1].kill()
+        for link in links:
+            link.bytes_per_second = None
+        for member in cluster.members[2:]:
+            member.start()
+        cluster.wait_for_leader()
+    check_promise("history_superseded" not in receiver.log_file.read_text(), "the download started again")
