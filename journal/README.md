@@ -303,6 +303,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An archived store reverted a rotation](archived-store-reverted-a-rotation.md)
 - [An edited process count made a member look silent](edited-relay-process-count.md)
 - [An empty high-water mark counted as epoch 0](empty-high-water-mark.md)
+- [An empty member restarts its download when a sender of release 0.4 changes](old-sender-change-restarts-download.md)
 - [An empty sender was recorded as the origin of a snapshot](empty-sender-became-import-origin.md)
 - [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
 - [An epoch from `published.bin` hid the history](recovered-epoch-hid-the-history.md)
