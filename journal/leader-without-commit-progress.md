@@ -31,4 +31,5 @@ the timeouts by 8 until there has been no such delay for 10 minutes, so a second
 
 ## Test
 
-`tests/unit/paxos/leader_monitor_test.cc`, and `StalledDisk.SteadilySlowDisksAndACutLinkCauseNoElection`.
+`tests/unit/paxos/leader_monitor_test.cc`, and `StalledDisk.SteadilySlowDisksAndACutLinkCauseNoElection`. Three cases of
+`SaturatedLink` are expected to fail: a leader of 0.4, two followers of 0.4, and the saturation of all links.

@@ -16,6 +16,15 @@ sample omits an erasure pool whose daemons times its size squared exceed 2 milli
 only on placeholder daemons.
 
 **What remains.** No fuel counts the update of the indexes either. Before this fix, 400 connections that reweighted daemons on a
-map of 100,000 daemons and 950 device classes delayed a fence by 0.2 to 0.3 s, against 0.013 s without the check.
+map of 100,000 daemons and 950 device classes delayed a fence by 0.2 to 0.3 s, against 0.013 s without the check. The device classes
+cause it, because each update rewrites the list of all topologies. After the fix, in one run each with one member at a load average
+of 40 to 55:
 
-**Test.** `test_expensive_placements_do_not_occupy_the_worker` in `test_write_check.py`.
+| Daemons, device classes | Worker CPU time for a reweight | Median and slowest of 30 fences |
+| --- | --: | --: |
+| 4,000, 1 | 0.35 ms | 0.05, 0.12 s |
+| 100,000, 1 | 0.40 ms | 0.03, 0.12 s |
+| 100,000, 950 | 0.71 ms | 0.08, 0.33 s |
+
+**Tests.** `test_expensive_placements_do_not_occupy_the_worker` in `test_write_check.py`, and the expected failure
+`IndexCostTest.TheCheckOfAReweightDoesNotGrowWithOtherDeviceClasses`.

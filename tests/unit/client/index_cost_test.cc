@@ -1,10 +1,12 @@
 // The work of indexing one epoch, in CPU time relative to one pass over the daemons and in copies of the section.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
 #include <random>
 
+#include "canary/index_checker.h"
 #include "client/map_state.h"
 #include "map/placement.h"
 #include "records/shared_store.h"
@@ -88,6 +90,47 @@ TEST(IndexCostTest, ReweightsAmongManyHostsRarelyCopyTheSection) {
     ASSERT_LT(generation_count, 3 + index / 300);
   }
   RecordProperty("generation_count", generation_count);
+}
+
+// Returns the least number of bytes by which the executor's index grows for one of ten reweights. The pools use
+// `class_count` device classes, and the daemons none.
+ptrdiff_t measure_reweight_bytes(PoolId class_count) {
+  EpochBuilder builder;
+  for (DaemonId id = 0; id < 4000; ++id) builder.put_object(make_daemon(id));
+  for (PoolId id = 0; id <= class_count; ++id) {
+    fb::PoolT pool = make_pool(id + 1, 8, 3);
+    if (id < class_count) pool.device_class = "class" + std::to_string(id);
+    builder.put_object(pool);
+  }
+  VerifiedEpochPtr epoch = builder.seal_delta();
+  canary::IndexChecker checker(epoch->state.records);
+  ptrdiff_t least_byte_count = PTRDIFF_MAX;
+  for (DaemonId id = 0; id < 10; ++id) {
+    fb::DaemonT daemon = make_daemon(id);
+    daemon.weight *= 2;
+    builder.put_object(daemon);
+    const VerifiedEpochPtr previous = std::exchange(epoch, builder.seal_delta());
+    const RecordSet previous_indexes = checker.get_indexes();
+    checker.check_delta(*epoch->delta, previous->state.records, epoch->state.records);
+    if (checker.get_indexes().count_unshared_bytes(previous_indexes) > 0) continue;  // A compaction.
+    // The root of an index is the last object that an update appends to the segment.
+    const auto get_root = [](const RecordSet& set) {
+      return static_cast<const char*>(set.find_index(Section::kTopology));
+    };
+    least_byte_count = std::min(least_byte_count, get_root(checker.get_indexes()) - get_root(previous_indexes));
+  }
+  return least_byte_count;
+}
+
+// Expected failure: each update rewrites the list of all topologies. No fuel counts that work, so a fence waits longer
+// behind a flood of reweights.
+TEST(IndexCostTest, TheCheckOfAReweightDoesNotGrowWithOtherDeviceClasses) {
+  const ptrdiff_t reference_bytes = measure_reweight_bytes(0);
+  const ptrdiff_t many_classes_bytes = measure_reweight_bytes(950);
+  RecordProperty("byte_counts", fmt::format("{} {}", reference_bytes, many_classes_bytes));
+  ASSERT_GT(reference_bytes, 0);
+  ASSERT_LT(many_classes_bytes, PTRDIFF_MAX);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(many_classes_bytes, 2 * reference_bytes), "many_classes_bytes");
 }
 
 TEST(IndexCostTest, PlacementIsTheSameWhileBucketsAreSplitAndMerged) {

@@ -145,6 +145,7 @@ TEST_F(BarrierTest, WaitsUntilEveryUpDaemonHoldsTheLostEpoch) {
   processes = {};  // The gateway restarts.
   processes.handle_snapshot(state, now += 1h);
   const Barrier barrier(processes, now);
+  EXPECT_THAT(barrier.list_daemons_without_declaration(), ElementsAre(3, 4));
   record_held_epoch(3, "a", daemons[0].lost_epoch - 1);
   record_held_epoch(3, "other", daemons[0].lost_epoch);
   EXPECT_THAT(barrier.list_daemons_without_declaration(), ElementsAre(3, 4));

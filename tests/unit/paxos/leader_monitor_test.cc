@@ -1,4 +1,6 @@
 // Leaders that stay in contact with their followers while disks or links delay the commits.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "test_cluster.h"
@@ -36,7 +38,17 @@ class OverdueLeader : public TestCluster {
     }
   }
 
+  // Delivers each withheld packet `latency` after its step.
+  void deliver_with_latency(Duration latency) {
+    for (Packet& packet : std::exchange(withheld_packets, {})) delayed_packets.emplace_back(now, std::move(packet));
+    for (; !delayed_packets.empty() && delayed_packets.front().first + latency <= now; delayed_packets.pop_front()) {
+      const Packet& packet = delayed_packets.front().second;
+      get_core(packet.receiver_id).handle_message(packet.sender_id, packet.message);
+    }
+  }
+
   Duration now{};
+  std::deque<std::pair<Duration, Packet>> delayed_packets;
   Ballot leader_ballot = 0;
   std::map<std::pair<MemberId, MemberId>, std::deque<pb::PaxosMessage>> queues;
 };
@@ -92,6 +104,59 @@ TEST_F(OverdueLeader, RepeatedSaturationOfAllLinksCausesOneElection) {
     change_count += run_load(5s, [] {});
   }
   EXPECT_EQ(change_count, 1);
+}
+
+class SaturatedLink : public OverdueLeader {
+ protected:
+  // Release 0.4 sends no timestamps in Accepted, and echoes none.
+  void remove_timestamps(const std::set<MemberId>& sender_ids) {
+    for (Packet& packet : withheld_packets) {
+      if (!sender_ids.contains(packet.sender_id)) continue;
+      if (packet.message.has_accept()) packet.message.mutable_accept()->clear_echoed_time_ms();
+      if (packet.message.has_accepted()) packet.message.mutable_accepted()->clear_send_time_ms();
+    }
+  }
+
+  // Saturates the links that `is_delivered` excludes for 60 s. A write that is proposed then must be chosen in 10 s.
+  void expect_timely_write(const std::set<MemberId>& previous_release_ids) {
+    const auto run_step = [&] {
+      remove_timestamps(previous_release_ids);
+      deliver_slowly();
+    };
+    run_load(60s, run_step);
+    ASSERT_NE(find_leader(), 0);
+    propose(find_leader(), "last");
+    run_load(10s, run_step);
+    const bool is_chosen = std::ranges::count(members[3].chosen_payloads, "last") > 0;
+    EXPECT_TRUE(is_chosen);
+  }
+
+  void saturate_links_of_member(MemberId id) {
+    is_delivered = [id](const Packet& packet) { return packet.sender_id != id && packet.receiver_id != id; };
+  }
+};
+
+TEST_F(SaturatedLink, WritesSucceedIfOneFollowerRunsThePreviousRelease) {
+  saturate_links_of_member(1);
+  expect_timely_write({5});
+}
+
+// Expected failure: the followers cannot measure the round trip.
+TEST_F(SaturatedLink, WritesSucceedIfTheLeaderRunsThePreviousRelease) {
+  saturate_links_of_member(1);
+  EXPECT_NONFATAL_FAILURE(expect_timely_write({1}), "is_chosen");
+}
+
+// Expected failure: the followers that measure the round trip are no majority.
+TEST_F(SaturatedLink, WritesSucceedIfHalfOfTheFollowersRunThePreviousRelease) {
+  saturate_links_of_member(1);
+  EXPECT_NONFATAL_FAILURE(expect_timely_write({4, 5}), "is_chosen");
+}
+
+// Expected failure: every leader admits more entries than its links carry.
+TEST_F(SaturatedLink, WritesSucceedIfAllLinksAreSaturated) {
+  partition_network({});
+  EXPECT_NONFATAL_FAILURE(expect_timely_write({}), "is_chosen");
 }
 
 }  // namespace
