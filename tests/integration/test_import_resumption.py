@@ -1,12 +1,18 @@
 """A repeated import applies no command twice, whatever the options of each run."""
 
+import contextlib
 import hashlib
+import itertools
 import json
 import re
 
 import pytest
 
+from clustermap import Client
+from clustermap.config import load_config
 from clustermap.transport import encode_body
+from clustermapctl import bulk_import
+from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.scripted_gateway import serve_responses
@@ -155,6 +161,8 @@ def test_rerun_searches_the_audit_trail_from_the_logged_index(ctl, tmp_path, pre
     ctl.cluster.members[0].get("/v1/flags?consistency=linearizable")
     ctl.run_command(command, 4, env=environment)
     (log_file,) = tmp_path.glob("clustermapctl/progress-*")
+    # As if the run had been killed before the response.
+    log_file.write_text(re.sub(r"failed \w+\n", "", log_file.read_text()))
     assert log_file.read_text().endswith(f" {last_index}\n")
     if not is_index_retained:
         log_file.write_text(log_file.read_text().replace(f" {last_index}\n", " 1000000\n"))
@@ -370,3 +378,109 @@ def test_age_of_an_expired_fence_counts_from_its_own_batch(ctl, tmp_path, prefix
         ctl.run_command(f"daemon remove {daemon_id} --yes --force")
     path = write_commands(tmp_path, [*commands, *make_attributes(prefix, 1)])
     assert ctl.get_json(f"import {path} {options}", env=environment)["resumed_count"] == 1 + has_other_principal
+
+
+def run_import_with_interruption(ctl, monkeypatch, command, batch_count, is_last_batch_sent=False, interrupt=None):
+    """Calls `interrupt`, or raises KeyboardInterrupt, at the write that follows the first `batch_count` batches."""
+    send_write, write_numbers = Client.send_write, itertools.count()
+
+    def send_or_interrupt(*arguments, **options):
+        if next(write_numbers) != batch_count:
+            return send_write(*arguments, **options)
+        if interrupt:
+            interrupt()
+            return send_write(*arguments, **options)
+        if is_last_batch_sent:
+            send_write(*arguments, **options)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, contextlib.nullcontext() if interrupt else pytest.raises(KeyboardInterrupt):
+        for name in ("CLUSTERMAP_CONFIG", "XDG_STATE_HOME"):
+            patch.setenv(name, str(ctl.environment[name]))
+        patch.setattr(Client, "send_write", send_or_interrupt)
+        return bulk_import.import_file(parse_command_line(command.split()))
+
+
+def test_interrupted_import_resumes_after_a_file_that_has_all_its_applied_batches(ctl, tmp_path, prefix, monkeypatch):
+    commands = make_attributes(prefix, 4)
+    command = f"import {write_commands(tmp_path, commands)} --batch-size 2"
+    run_import_with_interruption(ctl, monkeypatch, command, 1)
+    other_commands = [*commands[:2], *make_attributes(f"{prefix}-other", 1)]
+    ctl.run_command(f"import {write_commands(tmp_path, other_commands)}")
+    assert ctl.get_json(command)["resumed_count"] == 0
+    overwrite_attributes(ctl, prefix, 2)
+    write_commands(tmp_path, commands)
+    assert ctl.get_json(command)["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"] * 2
+    assert ctl.get_json(command)["resumed_count"] == 0
+
+
+@pytest.mark.parametrize("common_index", [0, 1])
+def test_file_that_shares_one_batch_with_an_abandoned_import_is_applied_completely(ctl, tmp_path, prefix, common_index):
+    commands = make_attributes(prefix, 2)
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 1", 4)
+    overwrite_attributes(ctl, prefix, 2)
+    commands[1 - common_index]["value"] = "other"
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)} --batch-size 1")["resumed_count"] == 0
+    assert list_values(ctl, prefix) == [command["value"] for command in commands]
+
+
+def test_file_that_begins_like_a_running_import_is_applied_completely(ctl, tmp_path, prefix, monkeypatch):
+    commands = make_attributes(prefix, 2)
+
+    def run_other_import():
+        overwrite_attributes(ctl, prefix, 1)
+        ctl.run_command(f"import {write_commands(tmp_path, [commands[0], *make_attributes(f'{prefix}-other', 1)])}")
+
+    command = f"import {write_commands(tmp_path, commands)} --batch-size 1"
+    run_import_with_interruption(ctl, monkeypatch, command, 1, interrupt=run_other_import)
+    assert list_values(ctl, prefix) == ["imported"] * 2
+
+
+def test_import_resumes_after_an_edit_of_a_batch_that_was_in_flight(ctl, tmp_path, prefix, monkeypatch):
+    commands = make_attributes(prefix, 3)
+    command = f"import {write_commands(tmp_path, commands)} --batch-size 1"
+    run_import_with_interruption(ctl, monkeypatch, command, 1, is_last_batch_sent=True)
+    commands[1]["value"] = "edited"
+    write_commands(tmp_path, [*commands, UNSAFE_COMMAND])
+    ctl.run_command(command, 4)
+    overwrite_attributes(ctl, prefix, 3)
+    write_commands(tmp_path, commands)
+    ctl.run_command(command)
+    assert list_values(ctl, prefix) == ["later"] * 3
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_trimmed_result_of_a_batch_that_the_file_lacks_does_not_stop_it(
+    ctl, tmp_path, prefix, monkeypatch, is_interrupted
+):
+    """The file is unrelated to the interrupted import, or the correction of the failed one."""
+    commands = make_attributes(prefix, 2)
+    monkeypatch.setitem(ctl.environment, "XDG_STATE_HOME", str(tmp_path))
+    if is_interrupted:
+        run_import_with_interruption(ctl, monkeypatch, f"import {write_commands(tmp_path, [UNSAFE_COMMAND])}", 0)
+    else:
+        ctl.run_command(f"import {write_commands(tmp_path, [commands[0], UNSAFE_COMMAND])} --batch-size 1", 4)
+    # As after trimming, the audit trail lacks the logged index.
+    (log_file,) = tmp_path.glob("clustermapctl/progress-*")
+    log_file.write_text(re.sub(r"(sent \S+) \d+", r"\1 1000000", log_file.read_text()))
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == (not is_interrupted)
+
+
+@pytest.mark.parametrize("has_other_principal", [False, True])
+def test_unrelated_import_keeps_the_id_that_release_0_4_has_stored(ctl, tmp_path, prefix, has_other_principal):
+    commands = make_attributes(prefix, 3)
+    path = write_commands(tmp_path, make_attributes(f"{prefix}-other", 1))
+    key = encode_body([load_config(ctl.cluster.client_config_file).cluster_id, str(path)])
+    (tmp_path / "clustermapctl").mkdir()
+    (tmp_path / "clustermapctl" / f"import-{hashlib.sha256(key).hexdigest()}").symlink_to(prefix)
+    batch = {"type": "batch", "commands": commands[:2]}
+    digest = hashlib.sha256(encode_body([prefix, 0, batch])).hexdigest()
+    options = {"token": create_token(ctl.cluster, prefix, "operator")} if has_other_principal else {}
+    ctl.cluster.apply_command(batch, request_id=f"import-{digest[:24]}-0", **options)
+    overwrite_attributes(ctl, prefix, 2)
+    environment = {"XDG_STATE_HOME": str(tmp_path)}
+    ctl.run_command(f"import {path}", env=environment)
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}", env=environment)["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
+    assert not list(tmp_path.glob("clustermapctl/import-*"))

@@ -4,6 +4,7 @@ import_progress.py tells which batches are applied. The map may have changed sin
 """
 
 import contextlib
+import functools
 import sys
 import time
 from typing import Any
@@ -38,7 +39,7 @@ def import_file(invocation: Invocation) -> Any:
     commands = [entry.command for entry in entries]
     confirm_commands(invocation, commands)
     summary: dict[str, object] = {"status": "applied", "command_count": len(entries)}
-    with open_import_log(invocation, commands) as log:
+    with open_import_log(invocation, commands, functools.partial(_may_adopt_log, invocation, splitter)) as log:
         invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
         progress = ImportProgress(invocation.client, splitter, log)
         submissions: dict[Batch, tuple[int, Any]] = {}
@@ -61,6 +62,18 @@ def import_file(invocation: Invocation) -> Any:
     )
     invocation.exit_code = EXIT_MISSING_RECORDS
     return summary | {"status": "incomplete", "missing_records": missing_records}
+
+
+def _may_adopt_log(invocation: Invocation, splitter: BatchSplitter, log: ImportLog, is_from_release_0_4: bool) -> bool:
+    """`log` shows no applied batch, but the cluster may have one of another file, whose repetition needs the id."""
+    progress = ImportProgress(invocation.client, splitter, log)
+    if is_from_release_0_4:
+        return progress.has_applied_batch(invocation.options.batch_size)
+    try:
+        progress.resolve_last_request()
+    except UsageError:
+        return False  # The outcome of a batch that this file lacks is unknown.
+    return log.is_unused()
 
 
 def _apply_batches(

@@ -2,12 +2,13 @@
 
 import contextlib
 import fcntl
+import functools
 import glob
 import hashlib
 import os
 import re
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
 
 from clustermap.transport import encode_body, generate_request_id
 from clustermapctl import output
@@ -19,18 +20,25 @@ def _compute_digest(values: list[Any]) -> str:
     return hashlib.sha256(encode_body(values)).hexdigest()
 
 
+class _LoggedBatch(NamedTuple):
+    command_range: range
+    is_in_file: bool
+
+
 class ImportLog:
     """Supplements the cluster's results, which belong to one principal, are trimmed, and omit a request in flight.
 
     Each line is "sent REQUEST_ID LOG_INDEX", with the index of an earlier result or 0, or "applied REQUEST_ID_PREFIX
     LOG_INDEX". "batch START END DIGEST" precedes "sent", and "completed REQUEST_ID_PREFIX" follows the success of a
-    file that has the batch. If `is_new`, no earlier run had the id.
+    file that has the batch. "started DIGEST" precedes "batch", and has the digest of the whole file. So have
+    "failed DIGEST", which follows the failure of one of its lines, and "finished DIGEST", which follows its success.
+    If `is_new`, no earlier run had the id.
     """
 
     def __init__(self, path: str, import_id: str, is_new: bool, commands: list[Any]) -> None:
         self.path = path
         self._commands = commands
-        self._batch_line = ""
+        self._batch_lines = ""
         self.import_id = import_id
         self.is_new = is_new
         self.is_complete = False
@@ -39,43 +47,70 @@ class ImportLog:
         self.unresolved_since_index = int(match[2]) if match else 0
         self.indexes_by_prefix = dict(self._read_applications())
 
+    @functools.cached_property
+    def _file_digest(self) -> str:
+        return _compute_digest(self._commands)
+
     def begin_batch(self, batch: Batch) -> None:
         """The following submissions are those of `batch`."""
-        self._batch_line = f"batch {batch.start} {batch.end} {_compute_digest(self._commands[batch.start:batch.end])}\n"
+        digest = _compute_digest(self._commands[batch.start:batch.end])
+        self._batch_lines = f"started {self._file_digest}\nbatch {batch.start} {batch.end} {digest}\n"
 
     def record_submission(self, request_id: str, since_index: int) -> None:
-        self._append_line(f"{self._batch_line}sent {request_id} {since_index}")
+        self._append_line(f"{self._batch_lines}sent {request_id} {since_index}")
 
     def record_application(self, request_id_prefix: str, log_index: int) -> None:
         self.indexes_by_prefix[request_id_prefix] = log_index
         self._append_line(f"applied {request_id_prefix} {log_index}")
 
-    def record_completion(self) -> None:
-        for prefix, command_range in self.match_batches().items():
-            if command_range:
-                self._append_line(f"completed {prefix}")
+    def record_failure(self) -> None:
+        """The last submission is not applied because of its commands, so the next file may be their correction."""
+        self._append_line(f"failed {self._file_digest}")
 
-    def match_batches(self) -> dict[str, range]:
-        """By request id prefix, the range of each batch that is sent and not completed; empty if this file lacks it."""
-        text = self._read_text()
-        completed_prefixes = set(re.findall(r"completed (\S+)\n", text))
-        return {
-            prefix: self._match_range(int(start), int(end), digest)
-            for start, end, digest, prefix in re.findall(r"batch (\d+) (\d+) (\w+)\nsent (\S+)-\d+ ", text)
-            if prefix not in completed_prefixes
-        }
+    def record_completion(self) -> None:
+        lines = [f"completed {prefix}" for prefix, batch in self._read_batches().items() if batch.is_in_file]
+        self._append_line("\n".join([*lines, f"finished {self._file_digest}"]))
 
     def has_progress(self) -> bool:
         """True if a batch is applied and not completed."""
-        return not self.match_batches().keys().isdisjoint(dict(self._read_applications()))
+        return not self._read_batches().keys().isdisjoint(dict(self._read_applications()))
+
+    def is_unused(self) -> bool:
+        """True if it has no batch that a new import with its id could take for one of its own."""
+        return not self.has_progress() and "\nfinished " not in self._read_text()
+
+    def list_incomplete_files(self) -> set[str]:
+        """Returns the digests of the files that have not succeeded. A success supersedes those with a failed line."""
+        events_by_digest: dict[str, str] = {}
+        has_application = False
+        for event, digest in re.findall(r"(applied|started|failed|finished) (\S+)[ \n]", self._read_text()):
+            if event == "applied":
+                has_application = True
+                continue
+            if not has_application:
+                events_by_digest.clear()
+            events_by_digest[digest] = event
+            if event == "finished":
+                events_by_digest = {key: value for key, value in events_by_digest.items() if value == "started"}
+        return set(events_by_digest)
+
+    def has_same_file(self) -> bool:
+        return self._file_digest in self.list_incomplete_files()
 
     def compute_rank(self) -> tuple[int, ...]:
-        """Orders the logs that this file may resume. Empty if the file has no batch of this one."""
-        ranges_by_prefix = self.match_batches()
-        matches = {prefix: match for prefix, match in ranges_by_prefix.items() if match}
-        applied_ranges = [match for prefix, match in matches.items() if prefix in self.indexes_by_prefix]
-        first_index = min((match.start for match in applied_ranges), default=len(self._commands))
-        return (-first_index, sum(map(len, applied_ranges)), len(matches), -len(ranges_by_prefix)) if matches else ()
+        """Orders the logs that this file may resume. Empty if it may not resume this one."""
+        batches = self._read_batches()
+        applied_batches = [batch for prefix, batch in batches.items() if prefix in self.indexes_by_prefix]
+        applied_ranges = [batch.command_range for batch in applied_batches if batch.is_in_file]
+        starts = {command_range.start for command_range in applied_ranges}
+        other_starts = {batch.command_range.start for batch in applied_batches if not batch.is_in_file}
+        match_count = sum(batch.is_in_file for batch in batches.values())
+        is_repetition = bool(self.indexes_by_prefix) and self.has_same_file()
+        # After an edit of a batch that was in flight, both versions may be applied, and they have the same start.
+        if not is_repetition and (not match_count or (other_starts and other_starts.isdisjoint(starts))):
+            return ()
+        first_index = min(starts, default=len(self._commands))
+        return (is_repetition, -first_index, sum(map(len, applied_ranges)), match_count, -len(batches))
 
     def read_first_log_index(self) -> int:
         """Returns 0 if no batch is applied."""
@@ -89,8 +124,18 @@ class ImportLog:
             return not isinstance(error, BlockingIOError)
         return True
 
-    def _match_range(self, start: int, end: int, digest: str) -> range:
-        return range(start, end) if _compute_digest(self._commands[start:end]) == digest else range(0)
+    def _read_batches(self) -> dict[str, _LoggedBatch]:
+        """By request id prefix, each batch that is sent and not completed."""
+        text = self._read_text()
+        completed_prefixes = set(re.findall(r"completed (\S+)\n", text))
+        return {
+            prefix: self._match_batch(int(start), int(end), digest)
+            for start, end, digest, prefix in re.findall(r"batch (\d+) (\d+) (\w+)\nsent (\S+)-\d+ ", text)
+            if prefix not in completed_prefixes
+        }
+
+    def _match_batch(self, start: int, end: int, digest: str) -> _LoggedBatch:
+        return _LoggedBatch(range(start, end), _compute_digest(self._commands[start:end]) == digest)
 
     def _read_applications(self) -> list[tuple[str, int]]:
         return [(prefix, int(index)) for prefix, index in re.findall(r"applied (\S+) (\d+)\n", self._read_text())]
@@ -106,20 +151,32 @@ class ImportLog:
             file.write(f"{line}\n")
 
 
-def _select_link(logs_by_link: dict[str, ImportLog], open_files: contextlib.ExitStack) -> str | None:
+def _select_link(
+    logs_by_link: dict[str, ImportLog], open_files: contextlib.ExitStack, may_adopt_link: Callable[[str], bool]
+) -> str | None:
     """Returns the link of the import that this file resumes. Unrelated files may have one path, such as "-"."""
-    if ranks := [(rank, link) for link, log in logs_by_link.items() if (rank := log.compute_rank())]:
-        link_path = max(ranks)[-1]
-        logs_by_link[link_path].try_lock(open_files)
-        return link_path
+    ranks = [(rank, link) for link, log in logs_by_link.items() if (rank := log.compute_rank())]
+    for _, link in sorted(ranks, reverse=True):
+        # A running import has not failed, so another file is not its correction.
+        if logs_by_link[link].try_lock(open_files) or logs_by_link[link].has_same_file():
+            return link
     # The first batch may have been corrected, and release 0.4 has no log.
-    unused_links = (link for link, log in logs_by_link.items() if not log.has_progress() and log.try_lock(open_files))
-    return next(unused_links, None)
+    for link, log in logs_by_link.items():
+        with contextlib.ExitStack() as lock:
+            if log.is_unused() and log.try_lock(lock) and may_adopt_link(link):
+                open_files.push(lock.pop_all())
+                return link
+    return None
 
 
 @contextlib.contextmanager
-def open_import_log(invocation: Invocation, commands: list[Any]) -> Iterator[ImportLog]:
-    """The id is --request-id, or else one that is stored until the import of this file to this cluster succeeds."""
+def open_import_log(
+    invocation: Invocation, commands: list[Any], may_adopt_log: Callable[[ImportLog, bool], bool]
+) -> Iterator[ImportLog]:
+    """The id is --request-id, or else one that is stored until the import of this file to this cluster succeeds.
+
+    `may_adopt_log` decides on an unused log. Its second argument is true if release 0.4 has stored the id.
+    """
     directory = os.path.join(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "clustermapctl")
     new_id = generate_request_id()
 
@@ -138,7 +195,10 @@ def open_import_log(invocation: Invocation, commands: list[Any]) -> Iterator[Imp
                 for link in sorted(glob.glob(f"{glob.escape(link_prefix)}*")):
                     with contextlib.suppress(FileNotFoundError):
                         logs_by_link[link] = read_log(os.readlink(link))
-                if link_path := _select_link(logs_by_link, open_files):
+                link_path = _select_link(
+                    logs_by_link, open_files, lambda link: may_adopt_log(logs_by_link[link], link == link_prefix)
+                )
+                if link_path:
                     log = logs_by_link[link_path]
                 else:
                     log.try_lock(open_files)
@@ -151,6 +211,7 @@ def open_import_log(invocation: Invocation, commands: list[Any]) -> Iterator[Imp
         yield log
         if log.is_complete:
             log.record_completion()
-            for path in filter(None, [] if log.has_progress() else [link_path, log.path]):
+            is_needed = log.has_progress() or log.list_incomplete_files()
+            for path in filter(None, [] if is_needed else [link_path, log.path]):
                 if os.path.lexists(path):
                     os.remove(path)

@@ -14,7 +14,7 @@ import zlib
 from collections.abc import Iterable
 from typing import Any
 
-from clustermap import Client, NotFoundError
+from clustermap import Client, NotFoundError, RefusedError, RejectedError
 from clustermap.transport import encode_body
 from clustermapctl.epochs import iterate_results
 from clustermapctl.import_batches import Batch, BatchSplitter, build_command, make_next_batch
@@ -52,15 +52,29 @@ class ImportProgress:
     def plan_batches(self, batch_size: int) -> list[Batch]:
         """Returns the batches up to the last applied one, and then the remaining entries in batches of `batch_size`."""
         batches: list[Batch] = []
-        if self._log.unresolved_request_id:
-            self._resolve_request(self._log.unresolved_request_id, self._log.unresolved_since_index)
-            self._log.unresolved_request_id = None
+        self.resolve_last_request()
         if not self._log.is_new:
             # Up to release 0.4.0, a run with another batch size started again at the first entry.
             sequences = map(self._extend_batches, self._find_continuations(None, _ALL_BATCH_SIZES))
             batches = max(sequences, key=_get_end, default=[])
         self._add_checkpoint_batches(batches)
         return [*batches, *self.splitter.iterate_batches(batches[-1] if batches else None, batch_size)]
+
+    def resolve_last_request(self) -> None:
+        """Cancels the request that an earlier run has left in flight, or logs that it is applied."""
+        if self._log.unresolved_request_id:
+            self._resolve_request(self._log.unresolved_request_id, self._log.unresolved_since_index)
+            self._log.unresolved_request_id = None
+
+    def has_applied_batch(self, batch_size: int) -> bool:
+        """True if any principal has applied a batch of this file. For an id of release 0.4, which has no checkpoint."""
+        if any(map(self.find_applied_epoch, self.plan_batches(batch_size))):
+            return True
+        try:
+            self._read_other_batches(self._read_upgrade().get("checkpoint_start_index"))
+        except CheckpointChangedError:
+            return any(map(self.find_applied_epoch, self.plan_batches(batch_size)))
+        return False
 
     def find_applied_epoch(self, batch: Batch) -> int | None:
         if batch not in self._applied_epochs and not self._log.is_new:
@@ -83,7 +97,12 @@ class ImportProgress:
         if applied_epoch is not None and self.find_applied_epoch(batch) is None:
             return {"epoch": applied_epoch}  # A concurrent run, or a delayed request, has applied it.
         self._log.record_submission(request_id, self._last_log_index or self._read_last_log_index())
-        result = self._submit_with_condition(command, request_id, batch.end)
+        try:
+            result = self._submit_with_condition(command, request_id, batch.end)
+        except (RefusedError, RejectedError) as error:
+            if error.command_index is not None or (isinstance(error, RejectedError) and error.code != "cancelled"):
+                self._log.record_failure()
+            raise
         self._last_log_index = result["log_index"]
         self._log.record_application(prefix, result["log_index"])
         return result
@@ -111,12 +130,15 @@ class ImportProgress:
 
     def _check_finalization(self) -> None:
         """Only the audit trail has the batches that precede the finalization of an upgrade from release 0.4."""
-        upgrade = self._client.read_json("/v1/upgrade", {"consistency": "linearizable"})
+        upgrade = self._read_upgrade()
         start_index = upgrade.get("checkpoint_start_index")
         self._has_checkpoints |= start_index is not None
         # A pending upgrade may be finalized before the next batch arrives.
         if self._has_checkpoints and not self._log.is_new and (start_index or upgrade["pending"]):
             self._read_other_batches(start_index)
+
+    def _read_upgrade(self) -> Any:
+        return self._client.read_json("/v1/upgrade", {"consistency": "linearizable"})
 
     def _read_other_batches(self, last_index: int | None = None) -> None:
         """Raises CheckpointChangedError if the audit trail has an unknown batch up to `last_index`, or its end."""
