@@ -324,7 +324,9 @@ pb::PaxosEntry History::read_commands(uint64_t row_number) const {
 
 std::optional<pb::CommandResult> History::find_result(std::string_view request_key, ReadMode mode) const {
   auto result = find_retained_result(request_key, mode);
-  if (result || request_key.empty() || count_archived_blocks() == 0) return result;
+  if (result || request_key.empty()) return result;
+  // A blocking read may use a Snapshot, after which the first results were archived and their index rows dropped.
+  if (mode == ReadMode::kCacheOnly && count_archived_blocks() == 0) return result;
   result = archive_.find_result(request_key, mode);
   if (result) {
     const size_t principal_size = static_cast<uint8_t>(request_key[0]) * 256U + static_cast<uint8_t>(request_key[1]);

@@ -28,5 +28,20 @@ TEST(ResultArchiveTest, CompactionDeletesOnlyExpiredResults) {
   EXPECT_TRUE(buffer.find_row(Table::kState, kFormatVersionKey));
 }
 
+TEST(ResultArchiveTest, SnapshotFromBeforeTheFirstTrimmingFindsAnArchivedResult) {
+  TestStore store;
+  for (int count = 0; count < 3; ++count) store.append_block("ann", 1);
+  store.submit_writes();
+  History::Snapshot snapshot = store->get_history().take_snapshot();
+  const std::string request_key = make_request_key("ann", "r1");
+  store->get_history().trim_rows({.result_count = 1});
+  store.delete_row(Table::kRequests, request_key);  // As the next compaction does.
+  store.submit_writes();
+
+  WriteBuffer buffer(std::move(snapshot.writes));
+  const History history(buffer, snapshot);
+  EXPECT_EQ(history.find_result(request_key).value_or(pb::CommandResult()).command_index(), 1);
+}
+
 }  // namespace
 }  // namespace clustermap::store

@@ -28,6 +28,10 @@ class TestStore {
     database_->get_buffer().submit_batch();
   }
 
+  void delete_row(Table table, std::string key) {
+    database_->get_buffer().add_mutation({Mutation::Kind::kDelete, table, std::move(key), {}});
+  }
+
   void reopen_store() {
     submit_writes();
     open_store();
