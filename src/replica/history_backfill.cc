@@ -35,6 +35,21 @@ void HistoryBackfill::select_next_sender() {
   sender_id_ = next != peer_ids.end() ? *next : peer_ids.empty() ? MemberId{} : *peer_ids.begin();
 }
 
+bool HistoryBackfill::try_select_less_trimmed_sender(Series series, const pb::TransferChunk& chunk) {
+  // Trimmed results are not lost, because they come from the sender's archive.
+  if (series == Series::kResults || chunk.series_size() <= static_cast<int>(series)) return false;
+  const uint64_t first_row = chunk.series(static_cast<int>(series)).first_row();
+  SenderComparison& comparison = comparisons_[series];
+  if (comparison.is_finished || first_row <= store::get_last_gap(history_.get_range(series)).first()) return false;
+  if (comparison.first_rows.try_emplace(sender_id_, first_row).second) {
+    select_next_sender();
+  } else {
+    sender_id_ = std::ranges::min_element(comparison.first_rows, {}, [](const auto& row) { return row.second; })->first;
+    comparison.is_finished = true;
+  }
+  return true;
+}
+
 bool HistoryBackfill::send_request() {
   const std::optional<Series> series = find_incomplete_series();
   if (!series || !context_.core.has_quorum()) progress_time_ = context_.now;
@@ -68,6 +83,7 @@ bool HistoryBackfill::handle_chunk(pb::TransferChunk& chunk) {
     next_request_time_ =
         context_.now + (context_.core.has_quorum() ? chunk_time : std::max(chunk_time, kElectionPause));
   }
+  if (is_complete && try_select_less_trimmed_sender(*series, chunk)) return false;
   if (is_complete && !store::add_gap_chunk(history_, *series, chunk)) {
     select_next_sender();
     next_request_time_ = std::max(next_request_time_, context_.now + kEmptyChunkDelay);
@@ -85,6 +101,7 @@ void HistoryBackfill::handle_partial_message(MemberId sender_id) {
 void HistoryBackfill::cancel_request() {
   timer_.cancel_request();
   assembler_ = {};
+  comparisons_.clear();
   open_request_count_ = 0;
   progress_time_ = context_.now;
 }

@@ -127,6 +127,49 @@ TEST(IncompleteLeader, TransfersToAMemberWhoseDiskWorks) {
   EXPECT_NE(paxos::get_proposer_id(core.get_ballot()), 2);
 }
 
+// `retaining_id` keeps up to 400 epochs for its controller, and the other peer 200.
+void check_backfill_from_retaining_peer(MemberId retaining_id, int missed_epoch_count) {
+  spdlog::set_level(spdlog::level::off);
+  ClusterOptions options{.member_count = 3};
+  options.settings.paxos.retained_bytes = 1000;
+  options.settings.max_unresolved_commands = 4;
+  options.settings.history_deferral_delay = 0s;
+  options.settings.retention.epoch_count = 200;
+  Scheduler scheduler(0);
+  Cluster cluster(scheduler, options);
+  Client client(cluster);
+  Machine& lagging = cluster.get_machine(1);
+  Machine& retaining = cluster.get_machine(retaining_id);
+  const auto retain_epochs = [](replica::Node& node) { node.set_oldest_needed_epoch(1); };
+  const auto get_range = [](const Machine& machine) {
+    return machine.get_node()->get_store().get_history().get_range(store::Series::kEpochs);
+  };
+  ASSERT_TRUE(client.wait_for_write(cluster.get_machines(), 1s));
+  retaining.post_input(retain_epochs);
+  cluster.get_machine(5 - retaining_id).post_input([](replica::Node& node) {
+    node.set_oldest_needed_epoch(UINT64_MAX);
+  });
+  scheduler.run_for(500ms);
+  lagging.crash_process(/*closes_connections=*/true);
+  for (int count = 0; count < missed_epoch_count; ++count) ASSERT_TRUE(client.wait_for_write({&retaining}, 2s));
+  scheduler.run_for(2s);
+  ASSERT_TRUE(client.wait_for_write({&retaining}, 2s));
+  cluster.get_network().set_conditions({.latency = 20ms});
+  lagging.start_process();
+  lagging.post_input(retain_epochs);
+  ASSERT_TRUE(scheduler.run_until([&] { return store::has_gap(get_range(lagging)); }, 5s));
+  ASSERT_TRUE(scheduler.run_until([&] { return !store::has_gap(get_range(lagging)); }, 5s));
+  EXPECT_EQ(get_range(lagging).first(), get_range(retaining).first());
+}
+
+TEST(HistoryBackfill, TakesEpochsThatOnlyOnePeerHas) {
+  for (const MemberId retaining_id : {2, 3}) check_backfill_from_retaining_peer(retaining_id, 300);
+}
+
+TEST(HistoryBackfill, ContinuesWithThePeerThatHasTrimmedTheFewestEpochs) {
+  for (const MemberId retaining_id : {2, 3}) check_backfill_from_retaining_peer(retaining_id, 500);
+}
+
 class DeferredEpochs : public CatchUp {
  protected:
   void SetUp() override {
