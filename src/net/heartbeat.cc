@@ -18,13 +18,13 @@ void send_loop_state(char state) {
 
 void enable_heartbeats(int socket) { heartbeat_socket = socket; }
 
+void suspend_heartbeats() { send_loop_state(kLoopStopped); }
+
 HeartbeatSender::HeartbeatSender(EventLoop& loop) : timer_(loop) {
   if (heartbeat_socket < 0) return;
   send_loop_state(kLoopRunning);
   timer_.start_periodic(kHeartbeatInterval, [] { send_loop_state(kLoopRunning); });
 }
-
-HeartbeatSender::~HeartbeatSender() { send_loop_state(kLoopStopped); }
 
 int HeartbeatMonitor::count_missed_heartbeats() {
   if (is_loop_running_) ++missed_count_;

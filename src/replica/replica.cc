@@ -1,9 +1,11 @@
 #include "replica/replica.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 
+#include "net/heartbeat.h"
 #include "replica/server/member_files.h"
 #include "replica/server/server.h"
 
@@ -30,6 +32,8 @@ int run_replica(const NodeConfig& config, const std::string& offered_module_hash
                         .bootstrap_writes = may_bootstrap ? bootstrap_writes : pb::WriteSet(),
                         .settings = parse_settings(config)};
     try {
+      // Runs after the Server's destructor. Checking the store and opening it again may take any time.
+      const absl::Cleanup heartbeat_suspender = [] { net::suspend_heartbeats(); };
       if (Server(config, std::move(options)).run_event_loop(superseding_ballot) == Server::Exit::kTerminated) return 0;
     } catch (const SupersededHistoryError& error) {
       superseding_ballot = error.superseding_ballot;
