@@ -4,6 +4,8 @@ import shutil
 import signal
 import time
 
+import pytest
+
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.power_loss import mount_loop_disk, requires_root
@@ -82,6 +84,31 @@ def test_role_restarts_while_the_disk_stalls(create_cluster, tmp_path):
             wait_until(lambda: set(member.find_process_ids("relay")) - {process_id}, "the relay's restart")
         disk.resume_writes()
         wait_until(lambda: member.get_status()["restart_counts"]["relay"] == 2, "the restart count")
+        member.kill()
+
+
+@requires_root
+@pytest.mark.parametrize("directory_name", ["", "run"])
+def test_health_reports_a_full_file_system_outside_the_data_directory(create_cluster, tmp_path, directory_name):
+    cluster = create_cluster(member_count=1, start=False)
+    (member,) = cluster.members
+    directory = member.directory / directory_name
+    (tmp_path / "data").mkdir()
+    shutil.rmtree(member.data_directory, ignore_errors=True)
+    member.data_directory.symlink_to(tmp_path / "data")
+
+    def list_messages():
+        return [item["message"] for item in member.get_status()["health"] if f" {directory} " in item["message"]]
+
+    with mount_loop_disk(directory, tmp_path / "disk.img"):
+        cluster.start()
+        assert not list_messages()
+        with (directory / "padding").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - (512 << 10))
+        (message,) = wait_until(list_messages, "the warning disk_low")
+        assert message == f"member 1: the disk of {directory} has 0 MiB free"
+        (directory / "padding").unlink()
+        wait_until(lambda: not list_messages(), "the end of the warning")
         member.kill()
 
 

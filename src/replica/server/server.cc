@@ -24,6 +24,10 @@ NodeOptions add_disk_verdict(NodeOptions options, const store::DiskDatabase& dat
   return options;
 }
 
+std::string describe_free_space(const std::filesystem::path& directory, uint64_t available_bytes) {
+  return fmt::format("the disk of {} has {} MiB free", directory.string(), available_bytes >> 20);
+}
+
 }  // namespace
 
 Server::Server(const NodeConfig& config, NodeOptions options)
@@ -223,10 +227,11 @@ pb::ReplicaStatus Server::get_status() const {
   metrics["store_size_bytes"] = static_cast<double>(disk.size_bytes);
   if (disk.available_bytes) metrics["store_available_bytes"] = static_cast<double>(*disk.available_bytes);
   if (disk.available_bytes && *disk.available_bytes < kLowDiskBytes) {
-    add_warning(
-        status, "disk_low",
-        fmt::format("the disk of {} has {} MiB free", config_.data_directory.string(), *disk.available_bytes >> 20),
-        "free disk space; a member with a full disk stops voting");
+    add_warning(status, "disk_low", describe_free_space(config_.data_directory, *disk.available_bytes),
+                "free disk space; a member with a full disk stops voting");
+  } else if (const auto& shortage = free_space_monitor_.get_shortage()) {
+    add_warning(status, "disk_low", describe_free_space(shortage->directory, shortage->available_bytes),
+                "free disk space; the member records revocations, members and quarantined records there");
   }
   if (const Status certificate = revocations_.check_own_certificate(); !certificate) {
     add_warning(status, "certificate_revoked", certificate.error().message,

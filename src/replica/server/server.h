@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "replica/server/free_space_monitor.h"
 #include "replica/server/old_copy_notifier.h"
 #include "replica/server/published_epoch_file.h"
 #include "replica/server/revocations.h"
@@ -91,6 +92,7 @@ class Server final : private Host {
   RevocationGate revocation_gate_{config_.member_id, node_, peers_, revocations_};
   RoleService roles_;
   PublishedEpochFile published_epoch_file_{loop_, config_, node_, roles_};
+  FreeSpaceMonitor free_space_monitor_{loop_, config_};
   HandshakeListener listener_;
   net::Timer tick_timer_{loop_};
   net::Timer flush_timer_{loop_};
