@@ -13,10 +13,10 @@ before its rows. On another one, the member [starts again](empty-members-adopted
 Restarting only the download would keep the other history's archived request ids. An empty member also changes at once to a
 sender with a later ballot, so that it does not first download the whole abandoned history.
 
-A sender of release 0.4 sends no such value, so its member id takes that role: only the same sender may continue.
+A sender of release 0.4 sends no such value. If its [ballot shows a restore](old-sender-change-restarts-download.md), only it may continue.
 
 **Cost.** After an election, an empty member may download the records again. It keeps the history rows, unless either sender runs
-0.4. It then starts again, and the renamed copy uses disk space.
+0.4 after a restore. It then starts again, and the renamed copy uses disk space.
 
 **Test.** `test_empty_member_discards_a_partial_snapshot_of_the_old_history` in `tests/integration/test_missed_restore.py`.
 `test_previous_release_known_issues.py` repeats it with a sender of 0.4.

@@ -11,6 +11,8 @@ constexpr Duration kRefusalLifetime = std::chrono::seconds(3);
 constexpr size_t kMaxUnwrittenBytes = 16 << 20;
 // The log is in memory, so a receiver that is slower than the writes must not retain it without limit.
 constexpr uint64_t kMaxRetainedBytesPerUpload = 256 << 20;
+// A restore sets the round of the ballot to the Unix time in seconds. Otherwise, rounds count up from 0.
+constexpr paxos::Ballot kMinRestoredBallot = uint64_t{100'000'000} * (paxos::kMaxMemberId + 1);
 
 }  // namespace
 
@@ -134,6 +136,15 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
   download_->activity_time = download_->silence_start_time = context_.now;
 }
 
+uint64_t SnapshotExchange::get_origin_id(MemberId sender_id, const pb::TransferChunk& chunk) const {
+  if (chunk.restored_pool_id() != 0) return chunk.restored_pool_id();
+  const paxos::Ballot ballot = get_last_ballot(sender_id);
+  // A restore by release 0.4 sets no `restored_pool_id`.
+  if (chunk.has_restored_pool_id()) return ballot < kMinRestoredBallot ? 0 : UINT64_MAX;
+  // A sender of release 0.4 does not identify its restore, so after one only that sender may continue.
+  return ballot != 0 && ballot < kMinRestoredBallot ? 0 : uint64_t{sender_id} << 32;
+}
+
 std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(MemberId sender_id,
                                                                                   pb::TransferChunk chunk) {
   if (!download_) is_state_changed_ |= backfill_.handle_chunk(chunk);
@@ -148,9 +159,7 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
     return std::nullopt;
   }
   // Without a state, the request has no chain hash by which the sender could detect another history.
-  // A sender of release 0.4 does not identify its history, so only that sender may continue.
-  const uint64_t origin_id = chunk.has_restored_pool_id() ? chunk.restored_pool_id() : uint64_t{sender_id} << 32;
-  if (!has_state() && !store_.try_record_import_origin(origin_id)) {
+  if (!has_state() && !store_.try_record_import_origin(get_origin_id(sender_id, chunk))) {
     superseding_ballot_ = get_last_ballot(download_->sender_id);
     download_.reset();
     return std::nullopt;

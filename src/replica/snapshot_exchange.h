@@ -63,6 +63,8 @@ class SnapshotExchange {
 
   bool has_state() const { return store_.get_state().applied_index() > 0; }
   paxos::Ballot get_last_ballot(MemberId peer_id) const { return context_.core.get_peer_status(peer_id).last_ballot; }
+  // Identifies the history of `chunk`. 0 stands for one without a restore.
+  uint64_t get_origin_id(MemberId sender_id, const pb::TransferChunk& chunk) const;
   // Returns `preferred_id` unless it has refused recently or was replaced as silent, and otherwise the most advanced
   // other peer, or 0.
   MemberId select_sender(MemberId preferred_id) const;

@@ -21,6 +21,7 @@ from test_delayed_notices import count_clean_pgs, delay_notices, make_report_sen
 from test_guard_upgrade import OLD_PROGRAM
 from test_import_resumption import UNSAFE_COMMAND, list_values, make_attributes, overwrite_attributes, write_commands
 from test_missed_restore import check_partial_snapshot_is_discarded, restore_without_last_member
+from test_restore_restrictions import block_token_file
 from test_restricted_authority import AGENT_PUBLIC_KEY, connect_as_agent, enroll_agent, is_daemon_up, make_session
 from test_snapshot_transfer import send_batch, start_behind_links
 from test_undo_exactness import apply_alone
@@ -302,6 +303,24 @@ def test_revocation_is_acknowledged_only_after_a_mixed_majority_has_recorded_it(
     assert status == 504
 
 
+def test_unconfirmed_revocation_is_in_effect_and_names_the_members(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    member, failing_member, _ = cluster.members
+    for upgraded_member in (member, failing_member):
+        replace_program(upgraded_member, "clustermapd")
+    token = create_token(cluster, "leaked", "admin")
+    block_token_file(failing_member)
+    wait_for_voters(member)
+    revocation = {"type": "token.revoke", "name": "leaked"}
+    response = member.send_command(revocation, request_id="revocation")
+    assert response.status == 504
+    assert "members 2, 3 have not confirmed" in response.json["error"]["message"]
+    assert member.get("/v1/status", token=token).status == 401
+    assert member.send_command({"type": "blocklist.add", "address": "192.0.2.1"}).status == 200
+    (failing_member.directory / "tokens.bin").rmdir()
+    cluster.apply_command(revocation, request_id="revocation")
+
+
 @parametrize_finalization("the module of release 0.4 does not record that an enroller added an agent")
 def test_agent_of_an_enroller_shuts_down_no_daemon_without_a_proof(cluster, is_finalized):
     (member,) = cluster.members
@@ -336,13 +355,25 @@ def test_report_that_waited_in_a_paused_member_is_ignored(upgrading_cluster):
         check_promise(count_clean_pgs(upgrading_cluster, send_report, 3) == 0, "the delayed report counts")
 
 
+def restore_cluster(cluster):
+    backup_file = cluster.directory / "backup"
+    cluster.run_program("backup", "save", "--config", cluster.members[1].config_file, backup_file)
+    cluster.kill_nodes()
+    for member in cluster.members:
+        shutil.rmtree(member.data_directory)
+    cluster.run_program("backup", "restore", "--config", cluster.members[1].config_file, "--file", backup_file)
+    cluster.start()
+
+
 @pytest.mark.parametrize(
-    "program",
-    ["clustermapd", pytest.param(OLD_PROGRAM, marks=mark_known_issue("release 0.4 does not identify its history"))],
-    ids=["new", "old"],
+    "senders",
+    ["new", "old", "mixed", pytest.param("restored", marks=mark_known_issue("0.4 does not identify its restores"))],
 )
-def test_empty_member_continues_its_download_from_another_sender(create_cluster, program):
+def test_empty_member_continues_its_download_from_another_sender(create_cluster, senders):
+    program = "clustermapd" if senders == "new" else OLD_PROGRAM
     cluster = create_cluster(program, settings={"replica": {"retained_log_bytes": 2000}})
+    if senders == "restored":
+        restore_cluster(cluster)
     receiver = cluster.members[0]
     receiver.terminate()
     shutil.rmtree(receiver.data_directory)
@@ -361,6 +392,7 @@ def test_empty_member_continues_its_download_from_another_sender(create_cluster,
         for link in links:
             link.bytes_per_second = None
         for member in cluster.members[2:]:
+            member.program = "clustermapd" if senders == "mixed" else program
             member.start()
         cluster.wait_for_leader()
     check_promise("history_superseded" not in receiver.log_file.read_text(), "the download started again")

@@ -1,6 +1,6 @@
 #include "replica/server/revocation_gate.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include "paxos/configuration.h"
 #include "protocol/command_patterns.h"
@@ -23,6 +23,19 @@ bool may_revoke_credential(const pb::Command& command) {
 }
 
 bool is_applied(const pb::SubmitAnswer& answer) { return answer.has_result() && !answer.result().has_error(); }
+
+pb::CommandError make_timeout_error(const pb::PaxosConfiguration& configuration,
+                                    const std::set<MemberId>& confirmed_ids) {
+  std::vector<uint32_t> unconfirmed_ids;
+  for (const pb::PaxosMember& member : configuration.members()) {
+    if (!member.learner() && !confirmed_ids.contains(member.id())) unconfirmed_ids.push_back(member.id());
+  }
+  return make_error(ErrorCode::kTimeout,
+                    fmt::format("the command is in effect, but no majority of the members has written tokens.bin and "
+                                "revocations.bin within {} s: members {} have not confirmed it; read health for "
+                                "revocations_not_recorded, member_unreachable or an unfinished upgrade, and retry",
+                                kRecordingTimeout.count(), fmt::join(unconfirmed_ids, ", ")));
+}
 
 }  // namespace
 
@@ -177,9 +190,7 @@ bool RevocationGate::try_send_reply(DelayedReply& delayed) {
   if (!is_synced && now < delayed.deadline) return false;
   for (const int index : delayed.answer_indexes) {
     *delayed.reply.mutable_answers(index)->mutable_unknown() =
-        make_error(ErrorCode::kTimeout, fmt::format("the command is in effect, but no majority of the members has "
-                                                    "written tokens.bin and revocations.bin within {} s",
-                                                    kRecordingTimeout.count()));
+        make_timeout_error(node_.get_core().get_configuration(), delayed.confirmed_ids);
   }
   if (delayed.on_reply) delayed.on_reply(std::move(delayed.reply));
   return true;
