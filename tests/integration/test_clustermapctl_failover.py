@@ -12,6 +12,8 @@ import pytest
 from clustermap import Client, UnavailableError, UnknownOutcomeError
 from clustermap.config import load_config
 from clustermap.member_choice import MemberChoice
+from clustermapctl import readiness
+from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.scripted_gateway import serve_responses
@@ -212,6 +214,21 @@ def test_member_wait_continues_while_subscribers_connect(ctl):
     assert "members 1,2,3 vote" in output and "subscriber connections" in diagnostics
     for connection in connections:
         connection.close()
+
+
+def test_member_wait_continues_after_subscribers_have_disconnected(ctl, monkeypatch):
+    """They disconnect within the first window, and may be about to reconnect."""
+    sample_times = []
+
+    def count_connections(*_):
+        sample_times.append(time.monotonic())
+        return 100 if sample_times[-1] - sample_times[0] < 0.5 else 50
+
+    monkeypatch.setenv("CLUSTERMAP_CONFIG", str(ctl.cluster.client_config_file))
+    monkeypatch.setattr(readiness, "_count_connections", count_connections)
+    monkeypatch.setattr(readiness, "_SETTLING_WINDOW_S", 1)
+    readiness.wait_for_members(parse_command_line(["member", "wait"]))
+    assert sample_times[-1] - sample_times[0] >= 1.45
 
 
 def test_member_wait_spans_a_first_start_and_names_a_stopped_member(stopped_cluster):

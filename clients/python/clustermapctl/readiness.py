@@ -15,8 +15,8 @@ _VOTING_STATES = {"leader", "follower"}
 _BLOCKING_WARNING_CODES = {"history_incomplete", "relay_stale", "relay_unreachable"}
 # A client reconnects within 3 s, and a member's metrics are up to 1 s old.
 _SETTLING_WINDOW_S = 4
-# Subscribers also start for other reasons, so growth below this fraction per window does not count.
-_GROWTH_TOLERANCE = 0.005
+# Subscribers also start and exit for other reasons, so a change below this fraction per window does not count.
+_CHANGE_TOLERANCE = 0.005
 _CONNECTION_METRIC = re.compile(
     rb"^clustermap_relay_(?:subscribers|standby_connections|attached_subscribers) (\S+)", re.MULTILINE
 )
@@ -40,8 +40,9 @@ class _ConnectionHistory:
 
     def is_settled(self) -> bool:
         last_time, last_count = self._samples[-1]
-        growth = last_count - min(count for _, count in self._samples)
-        return last_time - self._samples[0][0] >= self._window_s and growth <= _GROWTH_TOLERANCE * last_count
+        # After a decrease, the missing subscribers may be about to reconnect.
+        change = max(abs(last_count - count) for _, count in self._samples)
+        return last_time - self._samples[0][0] >= self._window_s and change <= _CHANGE_TOLERANCE * last_count
 
 
 def wait_for_members(invocation: Invocation) -> Any:
