@@ -21,6 +21,19 @@ gateway of 0.4 has no such check. The tool therefore turns to an upgraded voter,
 command to a leader of another release, and submits a leader transfer to itself instead. If no upgraded voter is reachable, only
 code of 0.4 orders the command, so no later release can add a check.
 
+**Why the tool cannot replace that check.** A model looked for a condition that 0.4 enforces, and tried each on a cluster of 0.4.
+A write takes no parameter but `dry_run`, and a batch no `if_version`, so nothing ties a command to an epoch. What remains is
+the `if_version` or `if_not_removed_after` of the one record that a command names, and the request ids of one principal.
+
+- `undo` of `daemon.create` needs "no override names this daemon". `override.set` changes the version of neither the daemon, its
+  host nor the pool, and `daemon.remove` with the earlier version deleted the override. A batch can test 1,000 overrides, and a pool
+  has up to 1,048,576. Restoring the record afterwards is a second command, before which the tool can be killed.
+- A delayed `flag.set` of an import arrives after another principal has repeated it and an operator has unset the flag. The
+  records then equal those for which it was sent, so no condition on them rejects it. Only an added marker record could. Every
+  subscriber would receive it, an `enroller` can write none, and a file's own batch of 1,000 commands has no room for its test.
+
+The only other choice is to refuse these commands on every cluster of 0.4, although a conflict is the exception.
+
 **Cost.** A change of leader during the upgrade. One more dry run, and two reads of the pools. Before the finalization, `undo` fails after 30 s of conflicts. From
 the first such command on, that leader makes eleven substring searches in each command.
 
