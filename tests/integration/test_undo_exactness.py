@@ -140,7 +140,7 @@ def test_redacted_batch_that_repeats_the_change_is_noticed(ctl):
     environment = {"CLUSTERMAP_TOKEN": create_token(ctl.cluster, "undoer", "operator")}
     repetition = {"type": "attribute.set", "scope": "cluster", "key": "repeated", "value": "1"}
     log_index = apply_alone(ctl, "command submit -", input_text=json.dumps(repetition))
-    apply_alone(ctl, "attribute set cluster next_epoch 0")
+    apply_alone(ctl, "attribute set cluster next_epoch 2")
     token = {"type": "token.create", "name": "batched", "role": "reader", "token_sha256": hash_token("batched")}
     batch_index = apply_alone(ctl, "command submit -", input_text=json.dumps([repetition, token]))
     assert "the later command" in ctl.run_command(f"undo {log_index} --yes", 4, env=environment).stderr
