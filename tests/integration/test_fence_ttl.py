@@ -7,21 +7,23 @@ import time
 import pytest
 
 from harness import wait_until
+from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise, mark_known_issue
+from harness.tokens import create_token
 from harness.upgrades import replace_program
 from test_guard_upgrade import OLD_PROGRAM
 
 TTL_S = 6
 
 
-def measure_delayed_fence(cluster):
-    """A fence is open during an outage. Returns the seconds to its expiry from the restart, and from its answer."""
+def commit_delayed_fence(cluster, ttl_s=TTL_S):
+    """A fence is open during an outage. Returns the member that proposed it, and the time of the restart."""
     leader = cluster.wait_for_leader()
     followers = [member for member in cluster.members if member is not leader]
     cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
     for member in followers:
         member.send_signal(signal.SIGSTOP)
-    fence = {"type": "blocklist.add", "client": "vm", "instance_id": "7", "ttl_seconds": TTL_S}
+    fence = {"type": "blocklist.add", "client": "vm", "instance_id": "7", "ttl_seconds": ttl_s}
     assert leader.send_command(fence, request_id="fence").status != 200
     cluster.kill_nodes()
     time.sleep(TTL_S)  # The outage.
@@ -29,6 +31,12 @@ def measure_delayed_fence(cluster):
     for member in (leader, followers[0]):
         member.start()
     cluster.apply_command(fence, request_id="fence")
+    return leader, restart_time
+
+
+def measure_delayed_fence(cluster):
+    """Returns the seconds to the fence's expiry from the restart, and from its answer."""
+    leader, restart_time = commit_delayed_fence(cluster)
     answer_time = time.monotonic()
     for member in cluster.get_running_members():
         for process_id in member.find_process_ids("controller"):
@@ -67,3 +75,36 @@ def test_fence_expires_although_its_controller_restarts_within_each_ttl(create_c
         return False
 
     assert wait_until(restart_unless_expired, "the expiry")
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_undo_of_the_removal_of_a_delayed_fence_restores_its_ttl(create_cluster, is_confirmed):
+    cluster = create_cluster(member_count=3)
+    token = create_token(cluster, "undoer", "operator")
+    leader, restart_time = commit_delayed_fence(cluster)
+    # Otherwise the removal usually precedes the controller's next scan.
+    if is_confirmed:
+        wait_until(lambda: "blocklist.confirm" in str(leader.get("/v1/commands").json), "the confirmation")
+    log_index = cluster.apply_command({"type": "blocklist.remove", "client": "vm", "instance_id": "7"})["log_index"]
+    Clustermapctl(cluster).run_command(f"undo {log_index} --yes", env={"CLUSTERMAP_TOKEN": token})
+    (fence,) = leader.get("/v1/blocklist?consistency=linearizable").json["items"]
+    remaining_s = fence["expires_at_ms"] / 1000 - time.time()
+    assert restart_time + TTL_S - time.monotonic() <= remaining_s <= TTL_S + 1
+
+
+@mark_known_issue("only the audit trail shows the delay of a fence's commit")
+def test_undo_restores_the_ttl_of_a_delayed_fence_whose_command_is_trimmed(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"replica": {"retained_results": 50}})
+    leader, restart_time = commit_delayed_fence(cluster, ttl_s=3600)
+
+    def apply_until_trimmed():
+        for _ in range(20):
+            cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
+        return "blocklist.add" not in str(leader.get("/v1/commands").json)
+
+    wait_until(apply_until_trimmed, "the trimming of the fence's command")
+    log_index = cluster.apply_command({"type": "blocklist.remove", "client": "vm", "instance_id": "7"})["log_index"]
+    Clustermapctl(cluster).run_command(f"undo {log_index} --yes --member {leader.address}")
+    (fence,) = leader.get("/v1/blocklist?consistency=linearizable").json["items"]
+    remaining_s = fence["expires_at_ms"] / 1000 - time.time()
+    check_promise(remaining_s >= restart_time + 3600 - time.monotonic(), "the outage counted against the TTL")

@@ -106,11 +106,11 @@ def find_result(client: Client, log_index: int) -> Any:
     return entries[0] if entries and entries[0]["log_index"] == log_index else None
 
 
-def iterate_results(client: Client, first_log_index: int) -> Iterator[Any]:
+def iterate_results(client: Client, first_log_index: int, **filters: str) -> Iterator[Any]:
     """Yields the audit trail up to at least the last command that was acknowledged before the call."""
     parameters: dict[str, Any] = {"since": first_log_index, "limit": _WINDOW_SIZE, "consistency": "linearizable"}
     while parameters["since"] is not None:
-        page = client.read_json("/v1/commands", parameters)
+        page = client.read_json("/v1/commands", parameters | filters)
         yield from page["items"]
         parameters["since"] = page["next_cursor"]
 

@@ -1,12 +1,14 @@
 """Reverts one command with ordinary commands, which the service applies only if no record has changed since."""
 
 import contextlib
+import functools
 import json
 import time
 from typing import Any
 
 from clustermap import Client, RefusedError, RejectedError
 from clustermapctl import epochs, output, writes
+from clustermapctl.fence_delays import read_commit_delay_ms
 from clustermapctl.operation import Invocation
 from clustermapctl.order_condition import OrderConflictError
 from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
@@ -150,7 +152,13 @@ def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]
     preview = _check_no_side_effect(client, plan, options.force)
     _check_pool_ids(client, plan.commands, pool_ids)
     check_restored_items(plan, preview)
-    correct_fence_ttls(plan, preview)
+
+    @functools.cache
+    def get_commit_delay_ms(version: int) -> int:
+        # The module of release 0.4, whose preview has no hash, ends every fence at its `expires_at_ms`.
+        return read_commit_delay_ms(client, version, options.log_index) if "changes_hash" in preview else 0
+
+    correct_fence_ttls(plan, preview, get_commit_delay_ms)
     if "changes_hash" in preview:
         return {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}, None
     # The module of release 0.4 has no such condition.

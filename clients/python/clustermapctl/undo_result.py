@@ -1,6 +1,7 @@
 """Compares the dry run of an undo with the records that it must restore."""
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 from clustermapctl import output
@@ -38,16 +39,20 @@ def check_restored_items(plan: UndoPlan, preview: Any) -> None:
             raise UsageError(f"{format_changed_name(change)} cannot be restored: {reason}")
 
 
-def correct_fence_ttls(plan: UndoPlan, preview: Any) -> None:
-    """`plan` has TTLs by the local clock, and `preview` their expiry by the cluster's. Fences are its first changes."""
+def correct_fence_ttls(plan: UndoPlan, preview: Any, get_commit_delay_ms: Callable[[int], int]) -> None:
+    """`plan` has TTLs by the local clock, and `preview` their expiry by the cluster's. Fences are its first changes.
 
-    def list_expiry_times(changes: list[Any], field: str) -> dict[str, int]:
+    `get_commit_delay_ms` takes a fence's version, and returns how long it would have outlasted its `expires_at_ms`.
+    """
+
+    def list_fences(changes: list[Any], field: str) -> dict[str, Any]:
         fences = (change for change in changes if change["kind"] == "blocklist" and change[field])
-        return {format_changed_name(change): change[field]["expires_at_ms"] for change in fences}
+        return {format_changed_name(change): change[field] for change in fences}
 
-    expected_times_ms = list_expiry_times(plan.changes, "previous_item")
-    actual_times_ms = list_expiry_times(preview["changes"], "item")
+    expected_fences = list_fences(plan.changes, "previous_item")
+    actual_fences = list_fences(preview["changes"], "item")
     for command in plan.commands:
-        if "ttl_seconds" in command and (name := format_record_name("blocklist", command)) in actual_times_ms:
-            correction_s = math.ceil((expected_times_ms[name] - actual_times_ms[name]) / 1000)
+        if "ttl_seconds" in command and (name := format_record_name("blocklist", command)) in actual_fences:
+            end_time_ms = expected_fences[name]["expires_at_ms"] + get_commit_delay_ms(expected_fences[name]["version"])
+            correction_s = math.ceil((end_time_ms - actual_fences[name]["expires_at_ms"]) / 1000)
             command["ttl_seconds"] = max(1, command["ttl_seconds"] + correction_s)

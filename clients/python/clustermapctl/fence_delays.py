@@ -1,0 +1,39 @@
+"""Finds the time by which an outage has delayed a fence's commit, from which its TTL counts."""
+
+from clustermap import Client
+from clustermapctl import epochs
+from clustermapctl.undo_plan import parse_commands
+
+# The controller confirms a fence after up to 2 s even without an outage.
+_MAX_ORDINARY_DELAY_MS = 3000
+
+
+def _read_confirmation_delay_ms(client: Client, version: int, end_index: int) -> int | None:
+    """Returns None if no `blocklist.confirm` before `end_index` covers `version`."""
+    for result in epochs.iterate_results(client, version, principal="@controller"):
+        if result["log_index"] >= end_index:
+            break
+        if result["status"] != "applied":
+            continue
+        # Without its body, a result may be the confirmation, whose delay is then unknown.
+        if (commands := parse_commands(result)) is None:
+            return 0
+        for command in commands:
+            if command["type"] == "blocklist.confirm" and command["last_version"] >= version:
+                return int(result["timestamp_ms"] - command["start_ms"])
+    return None
+
+
+def read_commit_delay_ms(client: Client, version: int, end_index: int) -> int:
+    """For the fence that had `version` until the command at `end_index`, and a module that confirms fences.
+
+    Returns an upper bound, or 0 if the delay is ordinary or the audit trail no longer has the fence's command.
+    """
+    if (addition := epochs.find_result(client, version)) is None:
+        return 0
+    if (delay_ms := _read_confirmation_delay_ms(client, version, end_index)) is None:
+        # The module of release 0.4 stores no TTL, so its fences end at `expires_at_ms` and get no confirmation.
+        if version <= client.read_json("/v1/upgrade").get("checkpoint_start_index", 0):
+            return 0
+        delay_ms = (epochs.find_result(client, end_index) or addition)["timestamp_ms"] - addition["timestamp_ms"]
+    return delay_ms if delay_ms > _MAX_ORDINARY_DELAY_MS else 0
