@@ -34,3 +34,4 @@ applications.
 
 `test_readers_of_an_agent_without_memory_connect_directly` and
 `test_readers_leave_an_agent_without_memory_after_the_repair_of_its_record` in `tests/integration/test_subscriber_poison.py`.
+A model auditing the release saw the second fail without the suspension's new code.

@@ -19,3 +19,4 @@ daemons were connected at each of six returns, and health showed `relay_unreacha
 to show.
 
 **Test.** `tests/unit/gateway/fleet_monitor_test.cc`, and the last two of `tests/integration/test_supervisor.py`.
+A model auditing the release saw `CrashLoopHasAWarningUntilTheProcessIsStable` fail without the count of an agent's outages.

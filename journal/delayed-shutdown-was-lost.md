@@ -17,3 +17,5 @@ sends no periodic one during a shutdown.
 **Cost.** None.
 
 **Test.** `Liveness.LateShutdownCountsUnlessAnotherNoticeFollows` and `Liveness.LateShutdownCountsAlthoughReportsFollow`.
+A model auditing the release saw both fail without the fix, and the second without the second route's. No test failed if a late
+beacon cancelled nothing, so it added `Liveness.LateBeaconCancelsALateShutdown`, which does.

@@ -16,3 +16,4 @@ failure reports, so for 6 s a command waits for a notice from each daemon that i
 **Tests.** `test_failed_daemons_that_stay_up_are_no_copies` and `test_silent_daemons_are_no_copies` in `test_guard_copies.py`.
 Their scripted primary keeps reporting three copies. The example store now reports such a PG as inactive, which refuses the
 erasure before any copy is counted; `test_last_copy_cannot_be_erased_while_nodown_keeps_failed_daemons_up` covers that.
+A model auditing the release saw the first two fail on 0.4.0.

@@ -38,3 +38,5 @@ placement. None of these options was built:
 `test_newest_map_does_not_end_a_restarted_application_again`, and the expected failure beside it, in
 `tests/integration/test_library_crashes.py`. `TheNewestMapIsIndexedIfForkKeepsFailing` in
 `tests/unit/client/crash_guard_test.cc`.
+
+A model auditing the release saw the first fail without the trial, and the last without the limit of three inconclusive ones.

@@ -11,8 +11,7 @@ then waits for one of them, and an endless loop takes up to 0.5 s.
 
 **Cost.** A principal with poison may wait although one worker is idle.
 
-**What remains.** The first fault of each principal is not known in advance. A new leader starts each flow with a full budget of
-fault tokens. That admits `fault_burst` tokens and one further fault for each flow and election, and no command causes an election.
+**What remains.** The first fault of each principal is not known in advance. A new leader's full budget of fault tokens
+was [fixed later](new-leader-forgot-fault-tokens.md).
 
-**Tests.** `FairQueueTest.PoisonOfManyPrincipalsLeavesAWorkerForTheOthers`, and the expected failure
-`test_a_new_leader_keeps_the_fault_limit_of_a_principal` in `test_limits.py`.
+**Tests.** `FairQueueTest.PoisonOfManyPrincipalsLeavesAWorkerForTheOthers`.

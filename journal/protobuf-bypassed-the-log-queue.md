@@ -9,3 +9,4 @@ While standard error was a full pipe, one hello with invalid UTF-8 stopped a rel
 written directly, and now waits at most 1 s before the abort. The client library leaves the handler to its application.
 
 `test_invalid_utf8_in_a_hello_does_not_bypass_the_log_queue` fails without the fix.
+A model auditing the release added `CheckDeathTest.AFullLogPipeDoesNotPreventTheAbort`, and saw it fail without the timeout.

@@ -21,7 +21,7 @@ free, or its client stayed stale for good.
 
 The restart's timer needs no allocation, and a failed detach from the agent's store is repeated. The build swaps the two
 generated lines. The cache keeps a failed batch for a retry, the snapshot assigns its strings, and the restart repeats
-the postponed queries (no test). The delivery path has no new allocation or system call.
+the postponed queries. The delivery path has no new allocation or system call.
 
 ## What remains
 
@@ -32,3 +32,6 @@ schemas without oneofs, or an arena for every message.
 
 `tests/integration/test_library_allocation_failures.py`, and `tests/unit/allocation/`, which also notices if the swap no
 longer matches protoc's output.
+
+A model auditing the release added `test_past_map_query_is_repeated_after_all_allocations_have_failed`, and saw it fail without
+the repetition of the postponed queries.

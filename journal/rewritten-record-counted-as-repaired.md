@@ -15,3 +15,4 @@ until the agent has memory again. Only indexing the map would show that the cras
 
 **Tests.** `test_readers_leave_an_agent_without_memory_after_the_repair_of_its_record`, and the expected failure
 `test_readers_leave_an_agent_without_memory_after_any_repair`, in `test_subscriber_poison.py`.
+A model auditing the release saw the first fail without the fix.

@@ -8,3 +8,4 @@ member with quorum and correct clocks answered 503 to 105 of 326 reads with a to
 **Fix.** While the quorum lasts, `ReplicaClient` keeps the previous offset and lower bound, which a pause does not invalidate.
 
 **Test.** `test_short_pause_refuses_no_valid_token`.
+A model auditing the release saw it fail without the fix.

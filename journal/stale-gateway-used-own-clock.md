@@ -18,3 +18,5 @@ time, so a pause had the same effect. With quorum it now keeps the upper bound o
 **Limit.** A member that starts without quorum has only its own clock, and marks its answers as stale.
 
 **Test.** The end of `test_wrong_clock_neither_shortens_nor_keeps_a_token`.
+A model auditing the release saw both tests fail without their fixes. No test stepped a running member's clock, so none failed
+with the wall clock in place of the boot clock. It added `test_clock_step_without_quorum_changes_no_expiry_of_a_token`, which does.

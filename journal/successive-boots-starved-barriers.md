@@ -14,3 +14,5 @@ finishes the wait for one declaration's epoch before it starts that for the next
 **Cost.** None added. Such a barrier takes 3.2 s, for the boots just before its start.
 
 **Test.** `LaterBootsAndDeclarationsOfSupersededProcessesDoNotRestartItsWait` in `tests/unit/gateway/barrier_test.cc`.
+A model auditing the release saw it fail without each of the three rules. No test failed without the route's call of
+`record_peering`, so it added `test_successive_declarations_do_not_starve_a_barrier_whose_pgs_have_peered`, which does.

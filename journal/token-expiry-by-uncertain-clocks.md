@@ -17,3 +17,5 @@ the clocks of no majority agree.
 **Cost.** Tokens with an expiry get 503 for about 200 ms after a member's start, or a pause that costs it the quorum.
 
 **Tests.** `test_fast_clock_in_bare_majority_causes_no_final_refusal`, `ClusterClock.PauseIsNotAddedToLaterReadings`.
+A model auditing the release saw the second fail without its rule. No test failed if the status had a time after a pause, so it
+added `PausedClock.StatusHasNoTimeUntilTheClockHasAdvanced`, which does.

@@ -12,3 +12,4 @@ glibc's allocator or jemalloc it did.
 **Cost.** On an overloaded host, a working child may be replaced by one of `fork()` more often.
 
 **Test.** `AChildThatPollsAnInheritedLockIsReplaced` in `crash_guard_test.cc`.
+A model auditing the release saw it fail without the fix.

@@ -47,3 +47,6 @@ One write to memory for each sync, and one page for each store until the next re
 
 `test_rollback_of_the_whole_directory_is_detected` in `tests/integration/test_power_loss.py` fails on 0.4.0. Its case with
 a reboot is marked as expected to fail.
+
+A model auditing the release repeated the first case on five members, and deleted the files in `/dev/shm` as a reboot does. Members
+3, 4 and 5 took a write after 2.7 s. Once 1 and 2 had returned, health showed `history_conflict` and no member had quorum.

@@ -1,6 +1,7 @@
 // Usage: allocation-driver CONFIG_FILE KEY_FILE CACHE_DIRECTORY AGENT_SOCKET. A single-threaded subscriber on the C
 // interface. Each input line has two numbers: how many further calls of operator new succeed on the main thread, and on
-// the others. The response is the epoch of the last update.
+// the others. The response is the epoch of the last update. The line `fetch EPOCH` calls clustermap_fetch_past_map(),
+// and its response is `ok`, `pending` or `error`.
 #include <clustermap/clustermap.h>
 #include <poll.h>
 #include <unistd.h>
@@ -8,11 +9,20 @@
 #include <atomic>
 #include <cstdlib>
 #include <iostream>
+#include <string>
 
 namespace {
 
 std::atomic<int64_t> main_allocation_budget = INT64_MAX;
 std::atomic<int64_t> other_allocation_budget = INT64_MAX;
+
+const char* fetch_past_map(clustermap_client* client, uint64_t epoch) {
+  clustermap_map map;
+  const clustermap_error error = clustermap_fetch_past_map(client, epoch, nullptr, &map);
+  if (error != CLUSTERMAP_OK) return error == CLUSTERMAP_PENDING ? "pending" : "error";
+  clustermap_release_map(&map);
+  return "ok";
+}
 
 }  // namespace
 
@@ -41,6 +51,8 @@ int main(int argument_count, char** arguments) {
   clustermap_client* client = nullptr;
   if (clustermap_open(&options, &client) != CLUSTERMAP_OK) return 1;
   pollfd descriptors[] = {{0, POLLIN, 0}, {clustermap_get_descriptor(client), POLLIN, 0}};
+  std::string first_word(32, ' ');  // Reading into it allocates no memory.
+  int64_t second_number = 0;
   for (uint64_t epoch = 0;;) {
     poll(descriptors, 2, -1);
     clustermap_process_events(client);
@@ -48,11 +60,13 @@ int main(int argument_count, char** arguments) {
       epoch = clustermap_get_epoch(&map);
     }
     if (descriptors[0].revents == 0) continue;
-    int64_t main_budget = 0;
-    int64_t other_budget = 0;
-    if (!(std::cin >> main_budget >> other_budget)) break;
-    main_allocation_budget = main_budget;
-    other_allocation_budget = other_budget;
+    if (!(std::cin >> first_word >> second_number)) break;
+    if (first_word == "fetch") {
+      std::cout << fetch_past_map(client, second_number) << '\n' << std::flush;
+      continue;
+    }
+    main_allocation_budget = std::stoll(first_word);
+    other_allocation_budget = second_number;
     std::cout << epoch << '\n' << std::flush;
   }
   clustermap_close(client);

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import http.client
 import json
+import struct
 import time
 
 import pytest
@@ -154,3 +155,38 @@ def test_paused_gateway_without_a_certain_time_accepts_no_expired_token(create_c
             connection.request("POST", "/v1/commands", body, headers)
             time.sleep(2.5)
         assert json.load(connection.getresponse())["status"] == "refused"
+
+
+@pytest.fixture
+def steppable_cluster(create_cluster, tmp_path):
+    """Returns a cluster with the tokens `valid` and `expired`, and a function that steps its first member's clock."""
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    step_file = tmp_path / "clock-step"
+    step_file.write_bytes(bytes(8))
+    member.terminate()
+    member.start(command_prefix=["env", f"LD_PRELOAD={SHIFT_LIBRARY}", f"CLOCK_STEP_FILE={step_file}"])
+    cluster.wait_for_leader()
+    for name, ttl_seconds in [("valid", 3600), ("expired", 1)]:
+        fields = {"name": name, "role": "reader", "token_sha256": hashlib.sha256(name.encode()).hexdigest()}
+        cluster.apply_command({"type": "token.create", "ttl_seconds": ttl_seconds} | fields)
+    wait_until(lambda: member.get("/v1/pools", token="valid").status == 200, "the accepted token")
+    wait_until(lambda: member.get("/v1/pools", token="expired").status == 401, "the expiry")
+
+    def set_clock_offset(offset_s):
+        with step_file.open("r+b") as file:
+            file.write(struct.pack("q", offset_s))
+
+    return cluster, set_clock_offset
+
+
+def test_clock_step_without_quorum_changes_no_expiry_of_a_token(steppable_cluster):
+    cluster, set_clock_offset = steppable_cluster
+    member = cluster.members[0]
+    for peer in cluster.members[1:]:
+        peer.kill()
+    wait_until(lambda: member.get("/readyz").status == 503, "the loss of quorum")
+    for offset_s in (7200, -7200):
+        set_clock_offset(offset_s)
+        assert member.get("/v1/pools", token="valid").status == 200
+        assert member.get("/v1/pools", token="expired").status in (401, 503)

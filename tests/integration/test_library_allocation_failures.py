@@ -1,5 +1,7 @@
 """The library in a process that can allocate no memory, or start no thread."""
 
+import time
+
 import pytest
 
 from harness import wait_until
@@ -52,6 +54,43 @@ def test_client_recovers_after_all_allocations_have_failed(host, start_driver, t
     for driver in drivers:
         wait_for_update(driver, epoch)
         driver.expect_clean_exit()
+
+
+def test_past_map_query_is_repeated_after_all_allocations_have_failed(create_cluster, start_program):
+    """Each driver runs out of memory at another allocation, such as that of the timer for a postponed query."""
+    cluster = create_cluster(member_count=1)
+    relay = cluster.add_relay("core")
+    relay.start()
+    wait_until(lambda: "map_received" in relay.log_file.read_text(), "the relay's map")
+    old_epoch = advance_epoch(cluster)
+    with Host(cluster, "host0") as host:
+        host.attach_client("vm")
+        wait_until(lambda: f"relay={relay.address}" in host.agent.log_file.read_text(), "a feed from the relay", 120)
+        arguments = (cluster.client_config_file, host.key_file, "", host.agent.socket_path)
+        drivers = [start_program("allocation-driver", *arguments) for _ in range(48)]
+        epoch = advance_epoch(cluster)
+        for driver in drivers:
+            wait_for_update(driver, epoch)
+        cluster.members[0].kill()
+
+        def wait_for_failed_read():
+            offset, message = len(relay.log_file.read_text()), f"cannot read epoch {old_epoch}:"
+            wait_until(lambda: message in relay.log_file.read_text()[offset:], "a failed read")
+            time.sleep(0.5)  # Lets the page reach the drivers. A shorter time can only hide the bug.
+
+        for budget, driver in enumerate(drivers):
+            assert driver.exchange_line(f"fetch {old_epoch}").strip() == "pending"
+            wait_for_update(driver, epoch, main_budget=budget)
+        wait_for_failed_read()
+        for driver in drivers:
+            wait_for_update(driver, epoch)
+            driver.exchange_line(f"fetch {epoch}")  # Abandons the first request, which the failure may have dropped.
+            assert driver.exchange_line(f"fetch {old_epoch}").strip() == "pending"
+        wait_for_failed_read()
+        cluster.start()
+        # The library would replace a lost query at its deadline, about 20 s from now.
+        for driver in drivers:
+            wait_until(lambda: driver.exchange_line(f"fetch {old_epoch}").strip() == "ok", "the past map", 15)
 
 
 def test_cache_has_the_epochs_for_which_its_thread_lacked_memory(host, start_driver, tmp_path):

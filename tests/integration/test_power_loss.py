@@ -42,7 +42,7 @@ def zero_log_sector(member, find_offset):
 def check_daemons_survive(cluster):
     """Member 2 lacks the daemons that it acknowledged with member 1, and member 3 never had them."""
     holder, damaged, lagging = cluster.members
-    assert read_start_status(damaged).suspect
+    check_promise(read_start_status(damaged).suspect, "the member started with an unsuspected disk")
     lagging.start()
     wait_until(lambda: read_replica_status(damaged).members[2].reachable, "a connection to the lagging member")
     assert "disk_suspect" in list_warning_codes(damaged)
@@ -126,7 +126,7 @@ def test_rollback_of_the_data_disk_is_detected_after_a_power_loss(create_cluster
     check_daemons_survive(cluster)
 
 
-NO_EVIDENCE = pytest.mark.xfail(strict=True, reason="a machine that reboots from a snapshot keeps no evidence of it")
+NO_EVIDENCE = mark_known_issue("a machine that reboots from a snapshot keeps no evidence of it")
 
 
 @pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=NO_EVIDENCE)])

@@ -319,7 +319,7 @@ def test_only_earlier_epochs_fork(cluster, host, uses_agent):
     assert count_page_faults_of_children(reader) > 0
 
 
-@pytest.mark.xfail(strict=True, reason="it runs in the application, so a crash in placement would end that")
+@mark_known_issue("it runs in the application, so a crash in placement would end that")
 def test_the_placement_in_a_later_epoch_is_tried_in_a_child(cluster, host):
     reader = start_direct_reader(host, client_name="vm")
     reader.wait_for_status(is_stale=False)
@@ -327,4 +327,4 @@ def test_the_placement_in_a_later_epoch_is_tried_in_a_child(cluster, host):
     reader.wait_for_epoch(epoch)
     pg_range = {"pool_id": get_pool_id(cluster, "later"), "first_epoch": epoch, "last_epoch": epoch}
     assert fetch_result(reader, "fetch_past_intervals", **pg_range) == [epoch]
-    assert count_page_faults_of_children(reader) > 0
+    check_promise(count_page_faults_of_children(reader) > 0, "the library started no child")

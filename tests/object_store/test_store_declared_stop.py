@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent import futures
 
 import pytest
 
@@ -156,3 +157,18 @@ def test_barrier_succeeds_after_a_stopped_majority_is_marked_lost(create_cluster
         mark_daemons(store, "daemon.mark_lost", daemons)
         epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
         assert request_barrier(store, epoch, 4000)["reached"]
+
+
+def test_successive_declarations_do_not_starve_a_barrier_whose_pgs_have_peered(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store, futures.ThreadPoolExecutor(1) as executor:
+        store.start(pg_count=1, flags=["nodown"])
+        acting_daemons = get_acting_daemons(store)
+        stop_unrelated_daemons(store, acting_daemons, 4)
+        first_daemon, *later_daemons = [daemon for daemon in store.daemons if daemon not in acting_daemons][:4]
+        epoch = mark_daemons(store, "daemon.mark_lost", [first_daemon])
+        barrier = executor.submit(request_barrier, store, epoch, 50_000)
+        # Each declaration gives its process 3 s to stop, which exceeds the interval between them.
+        for daemon in later_daemons:
+            futures.wait([barrier], timeout=2.5)
+            mark_daemons(store, "daemon.mark_lost", [daemon])
+        assert barrier.result(timeout=2.5)["reached"]

@@ -172,6 +172,16 @@ TEST_F(Liveness, LateShutdownCountsUnlessAnotherNoticeFollows) {
   EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0,"reason":"shutdown")")));
 }
 
+TEST_F(Liveness, LateBeaconCancelsALateShutdown) {
+  auto entry = make_entry(0);
+  entry.mutable_notice()->set_shutdown(true);
+  tracker.add_late_notice(entry, now);
+  entry.mutable_notice()->set_beacon(true);
+  tracker.add_late_notice(entry, now);
+  advance_time(15s, 1);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
 TEST_F(Liveness, LateShutdownCountsAlthoughReportsFollow) {
   auto entry = make_entry(0);
   entry.mutable_notice()->set_shutdown(true);
