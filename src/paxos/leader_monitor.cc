@@ -7,6 +7,9 @@ namespace clustermap::paxos {
 namespace {
 
 constexpr Duration kRoundTripTimeout = std::chrono::seconds(5);
+// A follower's read barrier takes two round trips, so above this one its relay is stale.
+constexpr Duration kLastingRoundTripTimeout = std::chrono::seconds(1);
+constexpr Duration kLastingDuration = std::chrono::seconds(10);
 // The slow link may be this member's, and the replies must not saturate it.
 constexpr Duration kPreVoteInterval = std::chrono::seconds(1);
 constexpr int kBackoffFactor = 8;
@@ -51,10 +54,14 @@ void LeaderMonitor::poll_progress(bool has_leader) {
   const Duration commit_delay =
       context_.now - commit_time_ - 2 * sync_duration_ - std::max(round_trip_time, Duration::zero());
   const Duration commit_timeout = context_.settings.max_disk_lag;
-  if (round_trip_time >= kRoundTripTimeout || commit_delay >= commit_timeout) last_delay_time_ = context_.now;
+  if (round_trip_time < kLastingRoundTripTimeout) fast_link_time_ = context_.now;
+  // The lower timeout causes at most one election in kBackoffLifetime.
+  const bool is_delay_lasting = timeout_factor_ == 1 && context_.now - fast_link_time_ >= kLastingDuration;
+  const Duration round_trip_timeout = is_delay_lasting ? kLastingRoundTripTimeout : kRoundTripTimeout;
+  if (round_trip_time >= round_trip_timeout || commit_delay >= commit_timeout) last_delay_time_ = context_.now;
   if (context_.now - last_delay_time_ >= kBackoffLifetime) timeout_factor_ = 1;
 
-  const bool is_link_slow = round_trip_time >= timeout_factor_ * kRoundTripTimeout;
+  const bool is_link_slow = round_trip_time >= timeout_factor_ * round_trip_timeout;
   is_overdue_ = is_link_slow || commit_delay >= timeout_factor_ * commit_timeout;
   // If disks stall the commits, only a member that the leader does not reach can add a vote. It runs its own pre-vote.
   if (is_link_slow) return send_pre_vote();

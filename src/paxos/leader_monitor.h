@@ -31,6 +31,7 @@ class LeaderMonitor {
   Duration last_delay_time_ = kDistantPast;  // When a delay last exceeded its timeout without `timeout_factor_`.
 
   std::optional<Duration> echoed_time_;  // Of the last Accept.
+  Duration fast_link_time_{};            // When the round trip was last short or unknown.
   LogIndex commit_index_ = 0;
   Duration commit_time_{};  // When `commit_index_` last advanced or covered all synced entries.
   std::optional<std::pair<LogIndex, Duration>> timed_entry_;  // An unsynced entry, and when it was sampled.

@@ -106,6 +106,43 @@ TEST_F(OverdueLeader, RepeatedSaturationOfAllLinksCausesOneElection) {
   EXPECT_EQ(change_count, 1);
 }
 
+// The parameter is the round trip. Above 1 s, a follower's reads take longer than a relay stays fresh.
+class LastingLatency : public OverdueLeader, public testing::WithParamInterface<Duration> {
+ protected:
+  // Returns the number of leader changes. The latency grows gradually, so that no member seems silent.
+  int run_with_latency(Duration duration) {
+    return run_load(duration, [&] { deliver_with_latency(latency = std::min<Duration>(latency + 20ms, GetParam())); });
+  }
+
+  Duration latency{};
+};
+INSTANTIATE_TEST_SUITE_P(RoundTrips, LastingLatency, testing::Values(1200ms, 2500ms, 4500ms));
+
+TEST_P(LastingLatency, OfTheLeaderCausesOneElection) {
+  is_delivered = [](const Packet& packet) { return packet.sender_id != 1; };
+  EXPECT_EQ(run_with_latency(20s), 1);
+  EXPECT_EQ(run_with_latency(120s), 0);
+  const ReadTicket ticket = get_core(3).request_read();
+  run_for(100ms);
+  EXPECT_EQ(members[3].confirmed_ticket, ticket);
+}
+
+TEST_P(LastingLatency, OfTwoFollowersCausesNoElection) {
+  is_delivered = [](const Packet& packet) { return packet.sender_id < 4; };
+  EXPECT_EQ(run_with_latency(60s), 0);
+}
+
+TEST_P(LastingLatency, OfAllMembersCausesNoElection) {
+  partition_network({});
+  EXPECT_EQ(run_load(60s, [&] { deliver_with_latency(latency = std::min<Duration>(latency + 10ms, GetParam() / 2)); }),
+            0);
+}
+
+TEST_F(OverdueLeader, ShortPeriodsOfLatencyCauseNoElection) {
+  is_delivered = [](const Packet& packet) { return packet.sender_id != 1; };
+  EXPECT_EQ(run_load(120s, [&] { deliver_with_latency(now % 10s / 4); }), 0);
+}
+
 class SaturatedLink : public OverdueLeader {
  protected:
   // Release 0.4 sends no timestamps in Accepted, and echoes none.
