@@ -62,6 +62,8 @@ class FailureReports::ReportGraph {
     size_t reporting_host_count = 0;
     size_t reporting_rack_count = 0;            // Other than its own.
     const Rack* sole_reporting_rack = nullptr;  // Set if all its reporters are in one other rack.
+    // Set if one host has reported it for kLongDelay before any other did, which suggests two separate faults.
+    const Domain* earlier_host = nullptr;
     PeerGraph::Connectivity connectivity = kUnknown;
     bool is_silent = false;
     bool reports_own_rack = false;
@@ -112,6 +114,7 @@ class FailureReports::ReportGraph {
         reporter->reports_own_rack = target.is_reported_by_own_rack = true;
       }
     }
+    target.earlier_host = find_earlier_host(target);
     target.reporting_host_count = hosts.size();
     target.reporting_rack_count = other_racks.size();
     target.rack->is_connected |= target.connectivity == kConnected;
@@ -153,6 +156,8 @@ class FailureReports::ReportGraph {
   bool is_report_doubtful(const Daemon& reporter, const Daemon& target) const {
     const Rack& destination = *target.rack;
     if (is_cut_off_from(target, reporter) && target.reported_racks.contains(reporter.rack)) return false;
+    // Its report had no effect alone, so the later ones decide whether the doubt ends.
+    if (reporter.host_domain == target.earlier_host) return true;
     if (is_cut_off_from(reporter, target) && target.reporting_rack_count < kImmediateRackCount) return true;
     // No loss of a rack's network explains a report against a healthy daemon of the same rack. It is doubted only if
     // the reports of its host would leave under 30% of the hosts up.
@@ -209,6 +214,18 @@ class FailureReports::ReportGraph {
   }
 
  private:
+  static const Domain* find_earlier_host(const Daemon& target) {
+    if (target.reporters.empty()) return nullptr;
+    const auto [first, first_time] = std::ranges::min(target.reporters, {}, &std::pair<Daemon*, ServiceTime>::second);
+    bool has_other_host = false;
+    for (const auto& [reporter, time] : target.reporters) {
+      if (reporter->host == first->host) continue;
+      if (time < first_time + kLongDelay) return nullptr;
+      has_other_host = true;
+    }
+    return has_other_host ? first->host_domain : nullptr;
+  }
+
   // Counts the hosts of the reporters that nobody reports. One outside the rack of `target` must reach another rack,
   // and its report must not be much later than that rack's, which would suggest a second fault.
   static size_t count_credible_hosts(const Daemon& target) {
@@ -425,11 +442,12 @@ bool FailureReports::has_uncontradicted_report(DaemonId target_id, ReportGraph& 
     if (report.is_distrusted(now) && report.was_reporter_isolated)
       isolated_racks.insert(graph.get_daemon(reporter_id).rack);
   }
+  const ReportGraph::Domain* earlier_host = graph.get_daemon(target_id).earlier_host;
   return std::ranges::any_of(reports, [&](const auto& item) {
     const auto& [reporter_id, report] = item;
     const ReportGraph::Daemon& reporter = graph.get_daemon(reporter_id);
     const ServiceTime timeout = graph.is_uncontradicted(reporter) ? kContradictionTimeout : max_doubt_duration_;
-    return !report.is_void && report.last_time >= report.first_time + timeout &&
+    return !report.is_void && report.last_time >= report.first_time + timeout && reporter.host_domain != earlier_host &&
            !isolated_racks.contains(reporter.rack);
   });
 }

@@ -530,6 +530,41 @@ TEST_F(PeerEvidenceTest, OldReportWithinARackDoesNotConfirmThoseOfARackThatSeems
   EXPECT_EQ(run_for(8s), Ids());
 }
 
+// Daemon 2 is reported by the parameter, in its own rack or in another, since before the fault.
+class EarlierReportTest : public PeerEvidenceTest,
+                          public testing::WithParamInterface<std::tuple<DaemonId, ServiceTime>> {
+ protected:
+  EarlierReportTest() {
+    const auto [reporter_id, age] = GetParam();
+    create_racks({2, 2, 2, 2});
+    add_peers({0, 1, 3}, {2, 4, 5, 6, 7});
+    add_peers({2}, {4, 6});
+    start_reports({reporter_id}, {2});
+    EXPECT_EQ(run_for(age), Ids());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ReportersAndAges, EarlierReportTest,
+                         testing::Combine(testing::Values(3, 4), testing::Values(12s, 100s, 1300s)));
+
+TEST_P(EarlierReportTest, DoesNotConfirmTheReportsOfAnIsolatedRack) {
+  start_reports({0, 1}, {2, 4, 5, 6, 7});
+  EXPECT_EQ(run_for(60s), Ids());
+  start_reports({2, 4, 5, 6, 7}, {0, 1});
+  EXPECT_EQ(run_for(100s), (Ids{0, 1}));
+}
+
+TEST_P(EarlierReportTest, CountsWithThatOfASecondHostAfterTwoSeconds) {
+  start_reports({6}, {2});
+  EXPECT_EQ(run_for(2250ms), Ids{2});
+}
+
+// Expected failure: until its other reports arrive, these notices equal those of a hang of daemon 2.
+TEST_P(EarlierReportTest, DoesNotConfirmTheFirstReportOfAnIsolatedHost) {
+  start_reports({0}, {2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_for(3s), Ids()), "{ 2 }");
+}
+
 TEST_F(PeerEvidenceTest, RackWithoutPgsDoesNotCountAsCutOff) {
   create_racks({3, 3, 3});
   ids_without_pgs = {6, 7, 8};
