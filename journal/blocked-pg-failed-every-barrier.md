@@ -35,4 +35,4 @@ with such a PG makes the leader read two pages for up to 250 epochs each, once, 
 daemons, 8,000 epochs that each changed one took 7.7 s on a loaded machine.
 
 **Tests.** `tests/object_store/test_store_blocked_pg.py` and `tests/unit/controller/unpeered_pgs_test.cc`, whose check
-with trimmed epochs is expected to fail.
+with trimmed epochs is expected to fail. So is `RequestsDoNotGrowWithTheHistory`: a long history outlasts the first barriers.

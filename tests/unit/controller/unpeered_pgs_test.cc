@@ -63,6 +63,7 @@ class UnpeeredPgsTest : public testing::Test {
 
   void answer_request(const pb::ReplicaRequest& request, const ReplicaClient::ReplyHandler& on_reply) {
     const pb::HistoryQuery& history_query = request.get_epochs();
+    ++request_count;
     pb::ReplicaEvent reply;
     pb::HistoryPage& page = *reply.mutable_epochs();
     page.set_oldest_epoch(oldest_epoch);
@@ -121,6 +122,7 @@ class UnpeeredPgsTest : public testing::Test {
   EpochState state;
   std::vector<std::pair<std::string, RecordSet>> previous_states;  // By epoch, with the key that the next one wrote.
   uint64_t oldest_epoch = 1;
+  int request_count = 0;
   StatusTable table;
   pb::ControllerQuery::Peering query;
   UnpeeredPgTracker tracker;
@@ -150,6 +152,17 @@ TEST_F(UnpeeredPgsTest, ConfirmationCountsOnlyFromTheProcessThatWasActing) {
   EXPECT_EQ(list_pending_pgs(), std::set<uint32_t>());
   for (uint32_t id = 1; id < kDaemonCount; ++id) set_up_state(id, true);
   EXPECT_EQ(list_pending_pgs(), list_held_pgs(0));
+}
+
+// Expected failure: the requests are sequential, so a long history outlasts the timeout of the first barriers.
+TEST_F(UnpeeredPgsTest, RequestsDoNotGrowWithTheHistory) {
+  mark_unconfirmed(0);
+  ASSERT_EQ(list_pending_pgs(), list_held_pgs(0));
+  const int short_history_count = std::exchange(request_count, 0);
+  for (int index = 0; index < 2000; ++index) add_epoch(map::make_daemon_key(2), map::encode_record(daemons[2]));
+  mark_unconfirmed(1);
+  ASSERT_LT(list_pending_pgs().size(), kPgCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(request_count, 2 * short_history_count), "request_count");
 }
 
 TEST_F(UnpeeredPgsTest, TrimmedEpochsExemptNoPgUnlessItWasCleanAfterThem) {
