@@ -88,7 +88,8 @@ void StatusMonitor::start_survey() {
                             .versions = history_.copy_versions(),
                             .doubtful_ids = std::move(suspects.doubtful_ids),
                             .awaited_ids = std::move(suspects.awaited_ids),
-                            .are_reports_pending = are_reports_pending};
+                            .are_reports_pending = are_reports_pending,
+                            .has_skipped_epochs = now_ - snapshot_time_ < kReportArrivalTime};
   background_.run_task(
       [this, records = state_.records, table = table_, query, failed_ids = std::move(suspects.failed_ids),
        context = std::move(context)] {

@@ -34,6 +34,7 @@ class StatusMonitor {
 
   // Call it for every epoch, also while another member leads. See PlacementHistory::add_epoch().
   void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now) {
+    if (!changed_keys) snapshot_time_ = now;
     history_.add_epoch(state_.records, state_.epoch, changed_keys, now);
   }
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
@@ -85,6 +86,7 @@ class StatusMonitor {
   ServiceTime survey_listening_time_{};
   std::optional<ServiceTime> listening_start_;
   ServiceTime now_{};
+  ServiceTime snapshot_time_{};  // When `history_` last lost its versions.
   int peering_query_count_ = 0;  // In progress.
   bool is_survey_due_ = false;
   bool is_survey_running_ = false;

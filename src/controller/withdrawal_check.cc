@@ -404,6 +404,7 @@ std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, const
   // A command that passed without reports is valid until the map records one, and must not follow this one.
   if (answer.risks().empty() && surveyor.has_reports() && !surveyor.has_recorded_reports()) return std::nullopt;
   if (check.needs_awaited_daemon()) return std::nullopt;
+  if (context.has_skipped_epochs && check.lacks_reports() && expects_reports) return std::nullopt;
   if (context.are_reports_pending && ((check.lacks_reports() && expects_reports) || check.lacks_notices()))
     return std::nullopt;
   return answer;

@@ -13,6 +13,8 @@ struct WithdrawalContext {
   std::set<DaemonId> doubtful_ids{};  // See SuspectDaemons.
   std::set<DaemonId> awaited_ids{};
   bool are_reports_pending = false;
+  // Epochs were skipped so recently that the latest reports may precede `versions`.
+  bool has_skipped_epochs = false;
 };
 
 // Answers whether the daemons of `query` may be stopped, erased or put into maintenance, and whether the `min_size` of
@@ -25,7 +27,7 @@ struct WithdrawalContext {
 // copy of a PG.
 //
 // Returns nullopt if a command must ask again: the first reports are not yet recorded in the map, a notice is
-// missing while `are_reports_pending`, or a needed daemon is in `awaited_ids`.
+// missing while `are_reports_pending`, a report while `has_skipped_epochs`, or a needed daemon is in `awaited_ids`.
 std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, const pb::ControllerQuery& query,
                                                      const WithdrawalContext& context);
 
