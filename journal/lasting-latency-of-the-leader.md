@@ -10,6 +10,7 @@ a follower's `/readyz` and a client were stale in all 40 samples of 40 s, althou
 
 **Fix.** A round trip that stays above 1 s for 10 s counts as slow too. Only pre-votes change. The lower timeout is off during the
 backoff that follows such an election. Multiplying it by 8 instead made a second useless election when all links were saturated.
+The same runs were then stale for 7 and 4 samples.
 
 **Cost.** If all of the leader's links queue for over 1 s during 10 s, there may be one useless election in 10 minutes, with its backoff.
 
