@@ -10,7 +10,7 @@ indexes, up to 460 ms after the acknowledgement.
 **Fix.** The worker checks the token of every cluster operation in log order, and rejects it as `forbidden`. A member of 0.4
 would compute another result, so the leader asks for this check in the command (`requires_admin_token`), and only if its own
 module is active or every member offers it. The leader also refuses cluster operations and cancellations whose token its
-installed records lack. During a rolling upgrade that is the only check, and it covers every acknowledged revocation. A
+installed records lack. During a rolling upgrade that is the only check, so it [waits for unresolved revocations](revoked-admin-before-finalization.md). A
 finalization that is rejected for its token does not count as a failure of that module.
 
 **Cost.** One lookup for each cluster operation, and a new field that 0.4 ignores.

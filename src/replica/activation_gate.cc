@@ -119,10 +119,13 @@ void ActivationGate::mark_command(pb::Command& command) const {
     command.set_lacks_checkpoint(is_one_release && !has_checkpoint(command.body()));
   }
   if (command.kind() == pb::Command::MAP || command.kind() == pb::Command::CANCEL) return;
+  command.set_requires_admin_token(!command.credential().empty() && can_require_admin_token());
+}
+
+bool ActivationGate::can_require_admin_token() const {
   // Every member has offered the active module, so none that is unreachable runs a release before it.
-  const bool is_own_module_active =
-      context_.sequencer.get_active_module() == context_.members.get_status(context_.member_id).offered_module();
-  command.set_requires_admin_token(!command.credential().empty() && (is_own_module_active || is_one_module_offered()));
+  return context_.sequencer.get_active_module() == context_.members.get_status(context_.member_id).offered_module() ||
+         is_one_module_offered();
 }
 
 void ActivationGate::track_command(const pb::Command& command, CommandIndex index) {

@@ -161,6 +161,8 @@ std::unique_ptr<Leader::OpenCommand> Leader::open_command(const pb::Command& com
 void Leader::track_command(const pb::Command& command, std::unique_ptr<OpenCommand> open) {
   admitted_.push_back(std::move(open));
   if (affects_quorum(command)) last_membership_index_ = installed_index_ + admitted_.size();
+  if (command.kind() == pb::Command::MAP && may_contain_revocation(command.body()))
+    last_revocation_index_ = installed_index_ + admitted_.size();
   order_conditions_.track_command(command, installed_index_ + admitted_.size());
   activations_.track_command(command, installed_index_ + admitted_.size());
 }
@@ -289,12 +291,18 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
       std::ranges::any_of(submit.commands(), &pb::Command::may_move_pg)) {
     return make_error(ErrorCode::kOverloaded, "changes of placement wait for a guarded command");
   }
-  if (submit.commands_size() == 1 && affects_quorum(submit.commands(0))) {
-    const std::string request_key = make_request_key(submit.commands(0));
-    if (!open_by_request_key_.contains(request_key) && !results.contains(request_key)) {
-      return is_membership_changing() ? check_membership_change(submit.commands(0)) : probe_disks(submit.commands(0));
+  const auto is_new = [&](const pb::Command& command) {
+    const std::string request_key = make_request_key(command);
+    return !open_by_request_key_.contains(request_key) && !results.contains(request_key);
+  };
+  for (const pb::Command& command : submit.commands()) {
+    if (must_await_revocation(command) && is_new(command)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "until the finalization, a cluster operation waits for the result of each token revocation");
     }
   }
+  if (submit.commands_size() == 1 && affects_quorum(submit.commands(0)) && is_new(submit.commands(0)))
+    return is_membership_changing() ? check_membership_change(submit.commands(0)) : probe_disks(submit.commands(0));
   return std::nullopt;
 }
 
@@ -434,6 +442,12 @@ std::optional<pb::CommandError> Leader::check_credential(const pb::Command& comm
   const std::string key = std::string(kTokenKeyPrefix) + encode_hex(command.credential());
   if (context_.sequencer.get_store().get_installed_reader().find_record(key)) return std::nullopt;
   return make_error(ErrorCode::kUnauthorized, "the bearer token has been revoked or rotated");
+}
+
+bool Leader::must_await_revocation(const pb::Command& command) const {
+  return last_revocation_index_ > installed_index_ && command.kind() != pb::Command::MAP &&
+         command.kind() != pb::Command::CANCEL && !command.credential().empty() &&
+         !activations_.can_require_admin_token();
 }
 
 std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command& command) const {

@@ -91,6 +91,8 @@ class Leader {
   // For a cancellation, which no worker runs, and for a cluster operation during a rolling upgrade, the only check
   // after the gateway's.
   std::optional<pb::CommandError> check_credential(const pb::Command& command) const;
+  // True if only check_credential() would check the token of `command`, and an unresolved command may revoke it.
+  bool must_await_revocation(const pb::Command& command) const;
   std::optional<pb::CommandError> find_reason_to_refuse(const pb::Command& command) const;
   std::optional<pb::CommandError> check_membership_change(const pb::Command& command) const;
   std::optional<pb::CommandError> check_transfer(const pb::Command& command) const;
@@ -111,6 +113,7 @@ class Leader {
   absl::flat_hash_map<std::string_view, OpenCommand*> open_by_request_key_;
   size_t waiter_count_ = 0;
   CommandIndex last_membership_index_ = 0;
+  CommandIndex last_revocation_index_ = 0;
   Duration next_bootstrap_time_{};
 };
 
