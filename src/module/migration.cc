@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/rollback_markers.h"
+#include "module/commands/removal_marks.h"
 #include "module/dependent_records.h"
 #include "module/errors.h"
 #include "module/host_summary.h"
@@ -127,6 +128,39 @@ Status register_token_owner(Step& step, std::string_view key) {
   return register_owner(step.transaction, map::to_view(token->name()));
 }
 
+// The modules with this record format or a later one maintain the owner and the pools of an absent client's fences.
+constexpr uint32_t kFenceScopeFormat = 4;
+// While an earlier module is active: the command index, in decimal, up to which those records were maintained.
+constexpr std::string_view kFenceScopeIndexKey = "s/fence-scope-index";
+
+// False only if the client was not revoked after kFenceScopeIndexKey, and one of its fences is unchanged since then.
+bool may_have_new_fence_owner(const Transaction& transaction, std::string_view client_name) {
+  constexpr size_t kMaxVisitedCount = 1000;
+  const std::string_view text = transaction.find_record(kFenceScopeIndexKey).value_or("0");
+  uint64_t scope_index = 0;
+  std::from_chars(text.data(), text.data() + text.size(), scope_index);
+  if (read_removal_mark(transaction, map::make_client_key(client_name)) > scope_index) return true;
+  bool has_unchanged_fence = false;
+  size_t visited_count = 0;
+  transaction.scan_records(map::make_instance_blocklist_key(client_name, ""), {}, [&](auto, std::string_view value) {
+    const auto* entry = map::decode_record<fb::BlocklistEntry>(value);
+    has_unchanged_fence = entry != nullptr && entry->version() <= scope_index;
+    return !has_unchanged_fence && ++visited_count < kMaxVisitedCount;
+  });
+  return !has_unchanged_fence;
+}
+
+void update_fence_scope_index(Step& step) {
+  Transaction& transaction = step.transaction;
+  const bool has_index = transaction.find_record(kFenceScopeIndexKey).has_value();
+  if (step.formats.target_format >= kFenceScopeFormat) {
+    if (has_index) transaction.send_write(kFenceScopeIndexKey, std::nullopt);
+  } else if (step.formats.source_format >= kFenceScopeFormat && !has_index) {
+    // An existing index is from before an unfinished finalization, and still applies.
+    transaction.send_write(kFenceScopeIndexKey, concatenate_text(transaction.get_header().command_index));
+  }
+}
+
 // The module of release 0.4 keeps the owner and the pools of a client's fences after its grant or its last fence.
 template <const std::string_view& kPrefix>
 Status prune_fence_scope(Step& step, std::string_view key) {
@@ -134,6 +168,9 @@ Status prune_fence_scope(Step& step, std::string_view key) {
   if (step.transaction.find_record(map::make_client_key(client_name)) ||
       !step.transaction.seek_key(map::make_instance_blocklist_key(client_name, ""))) {
     step.transaction.send_write(key, std::nullopt);
+  } else if (step.formats.source_format < kFenceScopeFormat && step.formats.target_format >= kFenceScopeFormat &&
+             may_have_new_fence_owner(step.transaction, client_name)) {
+    step.transaction.send_write(key, kPrefix == kFencePoolsPrefix ? std::nullopt : std::optional(kUnknownFenceOwner));
   }
   return {};
 }
@@ -235,6 +272,7 @@ Status run_passes(Step& step, const StepPlan& plan, std::string_view cursor) {
     write_cursor(step);
   } else if (plan.migrates) {
     reset_rollback_markers(step);
+    update_fence_scope_index(step);
   }
   return {};
 }

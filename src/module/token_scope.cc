@@ -87,6 +87,10 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
   } else if (type_name == "blocklist.remove") {
     owner = records.find_record(make_fence_owner_key(name)).value_or("");
   }
+  if (owner == kUnknownFenceOwner && !token.has_client_prefix()) {
+    return make_error(kForbidden, field, "the fences of client ", name,
+                      " may have changed their owner during a rollback; use an operator token");
+  }
   if (type_name != "blocklist.add" && !token.has_client_prefix() && owner != to_view(token.name()) &&
       is_live_owner(records, owner)) {
     return make_error(kForbidden, field, "client ", name, " belongs to the token ", owner,

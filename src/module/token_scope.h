@@ -5,6 +5,9 @@
 // Which clients an orchestrator may change.
 namespace clustermap::module {
 
+// Replaces the owner of fences that may have changed during a rollback. No token has this name.
+inline constexpr std::string_view kUnknownFenceOwner = "@unknown";
+
 bool is_pool_in_scope(const fb::Token& token, PoolId pool_id);
 
 // Returns `forbidden` if the command `type_name` with the validated `fields` is outside the scope of the caller's

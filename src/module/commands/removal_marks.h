@@ -11,6 +11,8 @@ inline constexpr Field kRemovalCondition{
     "For `undo`: reject the command if the record may have been removed after this `log_index`", kOptional};
 
 void mark_removal(Transaction& transaction, std::string_view key);
+// Returns an upper bound of the command index of the last removal of `key`.
+uint64_t read_removal_mark(const RecordReader& records, std::string_view key);
 // Checks kRemovalCondition, if the command has it.
 Status check_removal_condition(const RecordReader& records, const Command& command, std::string_view key);
 

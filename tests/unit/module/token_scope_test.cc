@@ -131,6 +131,37 @@ TEST_F(TokenScopeTest, AFinalizationDeletesTheFenceOwnersThatAnEarlierReleaseLef
   EXPECT_EQ(fence_client("orchestrator", "granted", "blocklist.remove"), "applied");
 }
 
+TEST_F(TokenScopeTest, AFinalizationReservesTheFencesThatMayHaveChangedTheirOwnerSinceTheRollback) {
+  ASSERT_EQ(create_token("other"), "applied");
+  for (const char* name : {"unchanged", "granted", "replaced"}) {
+    ASSERT_EQ(grant_client("other", name), "applied");
+    ASSERT_EQ(fence_client("other", name), "applied");
+    ASSERT_EQ(revoke_client("other", name), "applied");
+  }
+  const std::string pools(*map.records.find_record("s/fence-pools/granted"));
+  map.records = *map.migrate_records({4, 3});
+  ASSERT_EQ(create_token("third"), "applied");
+  ASSERT_EQ(grant_client("third", "granted"), "applied");
+  ASSERT_EQ(revoke_client("third", "granted"), "applied");
+  ASSERT_EQ(fence_client("operator", "replaced", "blocklist.remove"), "applied");
+  ASSERT_EQ(fence_client("third", "replaced"), "applied");
+  // The module of release 0.4 would have kept these.
+  for (const std::string name : {"granted", "replaced"}) {
+    map.records.put_record("s/fence-owner/" + name, "other");
+    map.records.put_record("s/fence-pools/" + name, pools);
+  }
+  map.records = *map.migrate_records({3, 4});
+  for (const char* name : {"granted", "replaced"}) {
+    EXPECT_FALSE(map.records.find_record(std::string("s/fence-pools/") + name));
+    EXPECT_EQ(fence_client("other", name, "blocklist.remove"), "forbidden client");
+    EXPECT_EQ(fence_client("orchestrator", name, "blocklist.remove"), "forbidden client");
+    EXPECT_EQ(fence_client("operator", name, "blocklist.remove"), "applied");
+  }
+  EXPECT_TRUE(map.records.find_record("s/fence-pools/unchanged"));
+  EXPECT_EQ(fence_client("third", "unchanged", "blocklist.remove"), "forbidden client");
+  EXPECT_EQ(fence_client("other", "unchanged", "blocklist.remove"), "applied");
+}
+
 TEST_F(TokenScopeTest, AnEnrollerCannotChangeTheRackOfAnAgent) {
   ASSERT_EQ(create_token("installer", {{"role", "enroller"}}), "applied");
   json command{{"type", "agent.add"}, {"host", "hypervisor"}, {"public_key", make_public_key(1)}, {"rack", "first"}};
