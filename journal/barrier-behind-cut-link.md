@@ -7,10 +7,16 @@ other's daemons as pending.
 
 **Cause.** A replica sent its roles' messages only over the direct link to the other member.
 
-**Fix.** It sends them through the leader while that member is unreachable. This also covers the check of features, whose
-test now expects the exact refusal. [Its own rule](silent-relay-counted-as-empty.md), a 503, remains for a follower of 0.4.
+**Fix.** It sends them through the leader while that member is unreachable. This also covers the check of features.
 
-**Limit.** A leader of 0.4 drops such messages, and a follower of 0.4 sends none, so such barriers still fail during an
-upgrade. One at the leader succeeds. The barrier's test with a follower of 0.4 is expected to fail.
+A follower of 0.4 answers only over its direct link to a query's source, and a leader of 0.4 drops such messages. The
+intermediary therefore names itself as the source of a relay query and passes the answers on. Under a leader of another
+release, it is another member of this release.
 
-**Tests.** The tests of a "member that only the leader reaches" in `tests/integration/test_silent_roles.py`.
+**Open.** In two cases the barrier gets 504, and one at the leader succeeds:
+
+- The asking member runs 0.4. It sends only over its own links, and tells nobody which are cut. Repeating each of its queries from
+  the leader was rejected, because that doubles the relays' answers throughout every upgrade.
+- Every member that the asking one reaches runs 0.4. Such a replica passes a peer's routed message only to its own roles.
+
+**Tests.** The tests of a "member that only the leader reaches" in `tests/integration/test_silent_roles.py`, with both expected failures.

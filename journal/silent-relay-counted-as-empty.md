@@ -15,7 +15,7 @@ which is a fence.
 **A cut link** between two followers still let the check pass after those polls, as a model testing this fix found. A first
 fix kept the check `unavailable` for such a member. The query now goes [through the leader](barrier-behind-cut-link.md).
 That change deleted the first rule, and a model testing it found that the check passed again for a follower of 0.4, which answers
-only directly. The rule is back. The test is `test_feature_check_waits_for_an_old_member_that_only_the_leader_reaches`.
+only directly. The rule is back, and [also covers a leader of 0.4](feature-check-under-an-old-leader.md).
 
 **Cost.** For about 10 s after a member fails, or after a gateway gains quorum while one is down, an unforced command that
 first requires a feature needs a retry. Of a member of 0.4, one answering process still suffices.

@@ -95,50 +95,63 @@ def cut_link(observer, member):
     wait_until(lambda: not get_member_status()["reachable"], "the end of the followers' connections")
 
 
-def test_feature_check_asks_a_member_that_only_the_leader_reaches(create_cluster):
-    cluster = create_cluster(member_count=3)
-    leader = cluster.wait_for_leader()
-    observer, member = (follower for follower in cluster.members if follower is not leader)
+def start_releases(create_cluster, releases):
+    """Returns the leader, the observer and another follower. `releases` has `old` or `new` for those and any others."""
+    cluster = create_cluster(member_count=len(releases.split()), start=False)
+    for member in cluster.members if "old" in releases else []:
+        select_release(member)
+    cluster.start()
+    for member, release in zip(cluster.members, releases.split()):
+        if "old" in releases and release == "new":
+            replace_program(member, "clustermapd")
+    transfer_leadership(cluster.members[0])
+    return cluster.members[:3]
+
+
+CONNECTED_RELEASES = [
+    "new new new",
+    pytest.param("new new old", marks=requires_release),
+    pytest.param("old new old new", marks=requires_release),
+]
+REQUIREMENT = {"type": "feature.require", "feature": "acting_sets"}
+
+
+@contextlib.contextmanager
+def connect_client_behind_cut_link(leader, observer, member):
+    cluster = leader.cluster
     with contextlib.closing(send_hello(cluster, member.subscriber_port, grant_client(cluster, "vm"), features=0)):
         wait_until(lambda: leader.get("/v1/sessions?client=vm").json["items"], "the session")
         cut_link(observer, member)
-        answer = observer.send_command({"type": "feature.require", "feature": "acting_sets"}).json
+        yield
+
+
+@pytest.mark.parametrize("releases", CONNECTED_RELEASES)
+def test_feature_check_asks_a_member_that_only_the_leader_reaches(create_cluster, releases):
+    leader, observer, member = start_releases(create_cluster, releases)
+    with connect_client_behind_cut_link(leader, observer, member):
+        answer = observer.send_command(REQUIREMENT).json
         assert (answer["status"], answer["error"]["retryable"]) == ("refused", False)
         assert "vm" in answer["error"]["message"]
 
 
-def start_with_old_follower(create_cluster):
-    """The first member leads, and the last runs the previous release."""
-    cluster = create_cluster(member_count=3, start=False)
-    for member in cluster.members:
-        select_release(member)
-    cluster.start()
-    for member in cluster.members[:2]:
-        replace_program(member, "clustermapd")
-    transfer_leadership(cluster.members[0])
-    return cluster
-
-
 @requires_release
-def test_feature_check_waits_for_an_old_member_that_only_the_leader_reaches(create_cluster):
-    cluster = start_with_old_follower(create_cluster)
-    leader, observer, member = cluster.members
-    with contextlib.closing(send_hello(cluster, member.subscriber_port, grant_client(cluster, "vm"), features=0)):
-        wait_until(lambda: leader.get("/v1/sessions?client=vm").json["items"], "the session")
-        cut_link(observer, member)
+def test_feature_check_waits_for_a_member_that_only_an_old_leader_reaches(create_cluster):
+    leader, observer, member = start_releases(create_cluster, "old new old")
+    with connect_client_behind_cut_link(leader, observer, member):
         # Each check takes 3 s, so these outlast the wait for a member that has failed.
         for _ in range(5):
-            assert observer.send_command({"type": "feature.require", "feature": "acting_sets"}).status == 503
+            assert observer.send_command(REQUIREMENT).status == 503
+        assert "vm" in leader.send_command(REQUIREMENT).json["error"]["message"]
 
 
-OLD_FOLLOWER_MARKS = [requires_release, mark_known_issue("a follower of 0.4 does not answer through the leader")]
+OLD_ROUTE_MARKS = [requires_release, mark_known_issue("a member of 0.4 neither sends nor forwards an indirect message")]
+DISCONNECTED_RELEASES = [pytest.param(releases, marks=OLD_ROUTE_MARKS) for releases in ("new old new", "old new new")]
 
 
-@pytest.mark.parametrize("has_old_follower", [False, pytest.param(True, marks=OLD_FOLLOWER_MARKS)])
-def test_barrier_counts_the_daemons_of_a_member_that_only_the_leader_reaches(create_cluster, has_old_follower):
-    cluster = start_with_old_follower(create_cluster) if has_old_follower else create_cluster(member_count=3)
-    leader = cluster.wait_for_leader()
-    observer, member = (follower for follower in cluster.members if follower is not leader)
+@pytest.mark.parametrize("releases", CONNECTED_RELEASES + DISCONNECTED_RELEASES)
+def test_barrier_counts_the_daemons_of_a_member_that_only_the_leader_reaches(create_cluster, releases):
+    leader, observer, member = start_releases(create_cluster, releases)
+    cluster = leader.cluster
     credentials = Credentials(create_daemon(cluster, 0).private_key, daemon_id=0)
     addresses = [("127.0.0.1", member.subscriber_port)]
     with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:

@@ -24,7 +24,7 @@ class RoleService {
   void set_recovered_epochs(store::RecoveredEpochs epochs) {
     recovered_epochs_ = std::make_shared<const store::RecoveredEpochs>(std::move(epochs));
   }
-  // Passes a message to this member's connections that it addresses.
+  // Passes a message to this member's connections that it addresses, or to the source of a forwarded query.
   void deliver_routed_message(pb::RoutedMessage message);
   void forward_message(pb::IndirectMessage indirect);
 
@@ -39,6 +39,11 @@ class RoleService {
     std::optional<Feed> feed;
     // Null while a thread prepares a chunk.
     std::shared_ptr<store::TransferSender> backup_sender = std::make_shared<store::TransferSender>();
+  };
+  // The connection id under which this member forwards the relay queries of another member's connection.
+  struct SourceAlias {
+    SessionId source_id = 0;
+    SessionId local_id = 0;
   };
 
   void handle_frame(SessionId id, std::string_view payload);
@@ -63,6 +68,7 @@ class RoleService {
   net::Callback on_node_input_;
   net::Callback on_barrier_passed_;
   std::map<SessionId, RoleConnection> role_connections_;
+  std::map<MemberId, SourceAlias> source_aliases_;
   SessionId last_role_connection_id_;
   pb::ReplicaEvent status_event_;
   std::shared_ptr<const store::RecoveredEpochs> recovered_epochs_;
