@@ -17,14 +17,20 @@ delays, failure reports have a sequence and a shutdown names its boot.
 **Rejected.** Wall clocks would silence a daemon with a wrong clock. Stall detection alone misses delays in the network and
 in the replicas.
 
-**What release 0.4 prevents.** A delay is not seen in a member of 0.4, or in the network next to a library of 0.4. Take one run in
+**A member of 0.4** returns no clock, but its relay answers an empty query. The leader's controller sends one twice a second, and
+after a gap of 2 s in the answers dates that relay's notices to the start of the gap, until 1 s after its end. That detects a
+pause of the member or of its link, from the relay's first notice to that leader on.
+
+**What release 0.4 prevents.** A controller of 0.4 dates every notice by its arrival. Nor is a delay seen in the network next to a
+library or a member of 0.4. Take one run in
 which a daemon of 0.4 sends a report at time 0 that is delayed by 10 s, and one in which it sends the same report at time 10.
 The notice has no time, and the protocol of 0.4 permits any nonces at any intervals. The first process of 0.5 thus receives the
 same bytes at the same times. It must count the second report, or no guard would pass during an upgrade, so it counts the first.
-A newer daemon's `origin_time_ns` passes through a member of 0.4, but that member answers no probe and returns no clock, so no
-round trip bounds it. Both cases have expected failures.
+A newer daemon's `origin_time_ns` passes through a member of 0.4, but no round trip to that daemon bounds it. Both cases have
+expected failures.
 
 **Cost.** 9 bytes in each notice. After a sender's clock has stopped for over 3 s, its notices are ignored until the next round trip.
 
-**Test.** `tests/integration/test_delayed_notices.py`, `tests/unit/feed/notice_age_test.cc`,
+**Test.** `tests/integration/test_delayed_notices.py`, `test_report_that_waited_in_a_paused_member_is_ignored`,
+`tests/unit/feed/notice_age_test.cc`,
 `Liveness.IgnoresAFailureReportThatItsWithdrawalHasOvertaken` and `Liveness.ShutdownNoticeDoesNotEndALaterBootOfTheSameProcess`.

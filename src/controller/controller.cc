@@ -115,9 +115,11 @@ class Controller {
   }
 
   void add_notices(const pb::RoutedMessage& message) {
+    const feed::TimePoint now = os::BootClock::now();
+    // A relay addresses the answer to any query to that role.
+    if (message.role() == pb::ROLE_GATEWAY) return relay_clocks_.record_probe_answer(message.source(), now);
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
-    const feed::TimePoint now = os::BootClock::now();
     if (relay_clocks_.add_batch(message.source(), batch, now, std::bind_front(&Controller::add_notice, this, now))) {
       pb::RelayQuery probe;
       probe.set_clock_probe_ns(feed::encode_clock_reading(now));
@@ -139,6 +141,7 @@ class Controller {
     const bool is_leader = is_leading();
     if (!is_leader) {
       leadership_start_time_ = os::BootClock::now();
+      relay_clocks_.clear_unclocked_relays();
       tracker_.clear_notices(now);
       failures_.schedule.set_leadership_start(now);
       sources_.clear_notices();
@@ -153,6 +156,9 @@ class Controller {
       add_epoch(std::vector<std::string_view>());
     }
     if (!is_leader) return;
+    for (const pb::RoutedMessage::Address& relay : relay_clocks_.take_due_probes(os::BootClock::now())) {
+      replica_.send_routed_message(relay, pb::ROLE_RELAY, pb::RelayQuery());
+    }
     status_.advance_time(now);
     submit_sources(now);
     const CommandBodies failures = tracker_.list_failures(now);

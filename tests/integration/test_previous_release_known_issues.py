@@ -343,8 +343,11 @@ def test_agent_of_an_enroller_shuts_down_no_daemon_without_a_proof(cluster, is_f
     check_promise(down_reason != "shutdown", "the agent shut down daemon 0 without a proof")
 
 
-@mark_known_issue("a member of release 0.4 forwards a notice without its age")
-@pytest.mark.parametrize("upgrading_cluster", ["new_leader"], indirect=True)
+@pytest.mark.parametrize(
+    "upgrading_cluster",
+    ["new_leader", pytest.param("old_leader", marks=mark_known_issue("a controller of release 0.4 dates no notice"))],
+    indirect=True,
+)
 def test_report_that_waited_in_a_paused_member_is_ignored(upgrading_cluster):
     member = upgrading_cluster.members[1]
     with contextlib.closing(connect_daemon(member, 0)) as connection:
@@ -353,6 +356,7 @@ def test_report_that_waited_in_a_paused_member_is_ignored(upgrading_cluster):
         with delay_notices(member.find_process_ids("relay")):
             send_report(2, True)
         check_promise(count_clean_pgs(upgrading_cluster, send_report, 3) == 0, "the delayed report counts")
+        wait_until(lambda: count_clean_pgs(upgrading_cluster, send_report, 4, has_clean_pg=True), "a current report")
 
 
 def restore_cluster(cluster):
