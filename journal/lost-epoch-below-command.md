@@ -12,9 +12,14 @@ commands, except before an entry of the controller.
 submission, which would bypass the admission queue and the fault budget. No format changes. If the epoch is sealed
 anyway, at its limit of 16 MiB or by an earlier leader, the command is rejected with the retryable `epoch_full`.
 
-**Open.** A leader of 0.4 still applies the command in a later epoch. It runs the module of 0.4, so no new code is involved.
+An upgraded member forwards no such command to a leader of the previous release, and takes over the leadership first, as it does
+for [`undo`](undo-was-inexact.md). A single-epoch submission, which 0.4 honors, was rejected: any writer could evade the
+fault budget with a name that matches the patterns.
+
+**Open.** If the answering member and the leader both run 0.4, only code of 0.4 orders the command, seals the epoch and
+computes the result. An upgraded follower must report that same result, and sees the seal only afterwards.
 
 **Cost.** The leader searches each body for four patterns. A match delays a seal until its result, and may get
-`epoch_full` although it is another command.
+`epoch_full` although it is another command. During an upgrade, it may cause a change of leader, or get 503 until that is done.
 
 **Tests.** `tests/simulation/scenarios/exact_epoch_test.cc`, and `tests/integration/test_lost_epoch.py`, which has the expected failure.

@@ -20,8 +20,16 @@ entry. A repeated `blocklist.add` with a shorter TTL and a later `expires_at_ms`
 Cost: at most one command per second while fences with a TTL are added, and no epoch. The controller also follows the system
 section. If an outage starts between a fence and its confirmation, the TTL starts again after it.
 
-Still open, found by a model testing this fix: before the finalization of 0.5, a fence of 8 s lasted 1.2 s. The module of 0.4 stores
-no TTL, and a leader of 0.4 would ignore one. `test_fence_ttl.py` has the expected failure.
+Before the finalization of 0.5, a fence of 8 s still lasted 1.2 s, as a model testing this fix found. The module of 0.4 stores no
+TTL. While it is active, a new leader therefore imposes `stale_evidence` on an inherited command that may add a fence with a TTL.
+The request id stays free, and the gateway or the caller's retry proposes the fence with a new timestamp. The cost is one more
+commit, and that such a fence with the outcome `unknown` is not applied unless it is retried.
+
+Still open before the finalization: a leader of 0.4, which alone decides the result and the expiry; a result that a member had
+accepted before the outage, which a new leader must adopt (see below); a stall within one ballot, up to the result timeout; and the
+module of 0.2, whose members would bind the request id. Letting the controller restart the TTL of such entries was rejected: it
+cannot tell a delayed one, so each change of leader in the upgrade would extend every fence by its whole TTL.
+`test_fence_ttl.py` has the expected failure.
 
 A delayed repetition with an earlier `expires_at_ms` starts no TTL, because it must make no version. The entry has then been in
 force from before that request until its TTL after the proposal.

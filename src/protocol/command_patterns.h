@@ -33,6 +33,18 @@ inline bool may_set_token_lifetime(std::string_view body) {
   return false;
 }
 
+// Whether `body` may add a fence with a TTL.
+inline bool may_add_expiring_fence(std::string_view body) {
+  return may_contain_pattern(body, {"blocklist.add\""}) &&
+         may_contain_pattern(body, {"\"ttl_seconds\"", "\\u005f", "\\u005F"});
+}
+
+// Whether `body` may contain `daemon.mark_lost`. An escaped underscore or letter could hide that type.
+inline bool may_mark_daemon_lost(std::string_view body) {
+  constexpr std::array kPatterns{"mark_lost", "\\u005", "\\u006", "\\u007"};
+  return std::ranges::any_of(kPatterns, [body](const char* text) { return body.find(text) != std::string_view::npos; });
+}
+
 // Whether `body` may change which records depend on a daemon or a pool, or which pool has a name.
 inline bool may_change_dependencies(std::string_view body) {
   return may_contain_pattern(body, {"\"daemon:", "\"host:", "\"rack:", "\"pool:", "override.set\"", "pool.create\"",

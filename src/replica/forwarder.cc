@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/command_patterns.h"
+
 namespace clustermap::replica {
 namespace {
 
@@ -37,6 +39,17 @@ size_t get_max_pending_bytes(const pb::ReplicaRequest::Submit& submit) {
 // Also true if the leader has declined the attempt.
 bool is_refusal(const pb::ForwardReply& reply) {
   return std::ranges::all_of(reply.reply().answers(), &pb::SubmitAnswer::has_refused);
+}
+
+// A leader of release 0.4 would ignore `order_condition`, and may apply `daemon.mark_lost` after its `lost_epoch`.
+bool needs_other_leader(const Context& context, const pb::ReplicaRequest::Submit& submit, MemberId leader_id) {
+  const std::string& leader_module = context.members.get_status(leader_id).offered_module();
+  if (leader_module == context.members.get_status(context.member_id).offered_module()) return false;
+  const bool is_upgrade_pending = !leader_module.empty() && leader_module == context.sequencer.get_active_module();
+  return std::ranges::any_of(submit.commands(), [&](const pb::Command& command) {
+    return command.has_order_condition() ||
+           (is_upgrade_pending && command.kind() == pb::Command::MAP && may_mark_daemon_lost(command.body()));
+  });
 }
 
 }  // namespace
@@ -98,10 +111,7 @@ void Forwarder::send_submissions(MemberId leader_id, Duration last_leader_time) 
     if (const auto error = find_reason_to_fail(submission, leader_id, last_leader_time)) {
       fail_submission(position, *error);
     } else if (leader_id != 0 && is_due && (!submission.is_in_flight || is_repeatable(forward))) {
-      // A leader of release 0.4 would ignore the condition.
-      if (std::ranges::any_of(forward.submit().commands(), &pb::Command::has_order_condition) &&
-          context_.members.get_status(leader_id).offered_module() !=
-              context_.members.get_status(context_.member_id).offered_module()) {
+      if (needs_other_leader(context_, forward.submit(), leader_id)) {
         request_leadership(position->second);
       } else {
         send_attempt(position, leader_id);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/command_patterns.h"
+
 namespace clustermap::replica {
 namespace {
 
@@ -14,17 +16,10 @@ constexpr uint64_t kMinCommandsToDeferSeal = 16;
 constexpr Duration kSealDelayPerCommand = std::chrono::microseconds(200);
 constexpr Duration kMaxSealDelay = std::chrono::milliseconds(25);
 
-// Only the module parses a body, so this also accepts an escaped underscore or letter, which could hide the type.
-bool may_mark_daemon_lost(const pb::Command& command) {
-  constexpr std::array kPatterns{"mark_lost", "\\u005", "\\u006", "\\u007"};
-  const auto is_in_body = [&](const char* text) { return command.body().find(text) != std::string::npos; };
-  return command.kind() == pb::Command::MAP && std::ranges::any_of(kPatterns, is_in_body);
-}
-
 }  // namespace
 
 bool needs_exact_epoch(const pb::Commands& entry, const pb::Command& command) {
-  return entry.single_epoch() || may_mark_daemon_lost(command);
+  return entry.single_epoch() || (command.kind() == pb::Command::MAP && may_mark_daemon_lost(command.body()));
 }
 
 ResultProposer::ResultProposer(const Context& context, std::optional<Misprediction> misprediction)

@@ -10,7 +10,7 @@ from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
-from harness.upgrades import replace_program
+from harness.upgrades import replace_program, transfer_leadership
 from test_guard_upgrade import OLD_PROGRAM
 
 TTL_S = 6
@@ -50,15 +50,31 @@ def test_fence_that_is_open_at_a_crash_of_all_members_keeps_its_ttl(create_clust
     assert time_since_restart_s >= TTL_S
 
 
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs CLUSTERMAP_RELEASE_DIRECTORY")
-@mark_known_issue("the module of release 0.4 or earlier stores no TTL")
-def test_fence_that_is_open_at_a_crash_keeps_its_ttl_before_the_finalization(create_cluster):
+def create_old_cluster(create_cluster):
+    if "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ:
+        pytest.skip("needs CLUSTERMAP_RELEASE_DIRECTORY")
     cluster = create_cluster(OLD_PROGRAM, member_count=3)
     if not cluster.run_program("--version").startswith("clustermapd 0.4."):
         pytest.skip("needs release 0.4")
-    for member in cluster.members:
+    return cluster
+
+
+def test_fence_that_is_open_at_a_crash_keeps_its_ttl_before_the_finalization(create_cluster):
+    cluster = create_old_cluster(create_cluster)
+    first, second, old_member = cluster.members
+    for member in (first, second):
         replace_program(member, "clustermapd")
-    _, time_since_answer_s = measure_delayed_fence(cluster)
+    transfer_leadership(first)
+    time_since_restart_s, _ = measure_delayed_fence(cluster)
+    assert time_since_restart_s >= TTL_S
+    old_member.start()
+    cluster.wait_for_convergence()
+    assert old_member.get("/v1/commands/fence").json["status"] == "applied"
+
+
+@mark_known_issue("release 0.4 counts a TTL from the proposal")
+def test_fence_that_is_open_at_a_crash_keeps_its_ttl_under_a_leader_of_release_0_4(create_cluster):
+    _, time_since_answer_s = measure_delayed_fence(create_old_cluster(create_cluster))
     check_promise(time_since_answer_s >= TTL_S, "the outage counted against the TTL")
 
 

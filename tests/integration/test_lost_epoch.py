@@ -6,9 +6,11 @@ import subprocess
 
 import pytest
 
+from harness import wait_until
 from harness.known_issues import check_promise, mark_known_issue
 from harness.replica_connection import make_daemon_command, make_local_command
 from harness.tokens import create_token, hash_token
+from harness.upgrades import replace_program, transfer_leadership
 from test_final_outcomes import submit_commands
 from test_guard_upgrade import OLD_PROGRAM
 
@@ -47,12 +49,27 @@ def test_full_epoch_stores_no_earlier_lost_epoch(create_cluster):
     assert member.cluster.apply_command(MARK_LOST)["epoch"] == get_lost_epoch(member)
 
 
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of an earlier release")
-@mark_known_issue("a leader of release 0.4 seals the epoch that `daemon.mark_lost` stores before its result")
-def test_lost_epoch_under_a_leader_of_release_0_4(create_cluster):
+def create_old_cluster(create_cluster, member_count):
+    if "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ:
+        pytest.skip("needs the programs of an earlier release")
     if not subprocess.check_output([OLD_PROGRAM, "--version"], text=True).startswith("clustermapd 0.4."):
         pytest.skip("needs release 0.4")
-    [member] = create_cluster(OLD_PROGRAM, member_count=1).members
+    return create_cluster(OLD_PROGRAM, member_count=member_count)
+
+
+def test_upgraded_member_forwards_no_mark_lost_to_a_leader_of_release_0_4(create_cluster):
+    old_member, new_member, _ = create_old_cluster(create_cluster, 3).members
+    replace_program(new_member, "clustermapd")
+    transfer_leadership(old_member)
+    wait_until(lambda: all(item["offered_module"] for item in new_member.get_status()["members"]), "every status")
+    result = mark_lost_after_batches(new_member, batch_count=2)
+    assert not result.HasField("error"), result
+    assert get_lost_epoch(new_member) == result.epoch
+
+
+@mark_known_issue("a leader of release 0.4 seals the epoch that `daemon.mark_lost` stores before its result")
+def test_lost_epoch_under_a_leader_of_release_0_4(create_cluster):
+    [member] = create_old_cluster(create_cluster, 1).members
     result = mark_lost_after_batches(member, batch_count=2)
     assert not result.HasField("error"), result
     lost_epoch = get_lost_epoch(member)
