@@ -28,9 +28,21 @@ The first attempt ignored only sessions that the map does not list, and refused 
 booted. That missed a name that was claimed before the boot, and refused a procedure of 0.4's manual. It is removed.
 
 Cost: one signature check for each attachment of such a daemon. An enrolled agent of 0.4 is refused on a host with daemons,
-whose subscribers then connect directly. The map does not say who added an agent before the finalization of 0.5, so those
-agents keep their authority. The finalization cannot restrict them: agents are upgraded after it, one of 0.4 sends no proof,
-and a forger with the same key can send the same bytes. An admin adds the restriction after their upgrade.
+whose subscribers then connect directly.
+
+## Open: an agent from before the finalization
+
+It keeps its authority until an admin repeats its `agent.add` with `needs_session_proofs`. No program of 0.5 can do that safely.
+Take one run in which an enroller adds a key for a storage host and the host's real agent of 0.4 uses it, and one in which the
+enroller keeps that key and sends the same bytes. The records, the audit trail and all messages are equal, because an agent of 0.4
+passes on nothing that a daemon has signed. Agents are upgraded after the finalization, so the first must be served, and thus the
+second is. Only the operator knows when the first kind is gone.
+
+| Option | Why not |
+| --- | --- |
+| The finalization restricts all agents, or those that the audit trail attributes to an enroller | It disconnects the real agents of 0.4. The module of 0.4 also writes the same record for an admin, and the trail is trimmed |
+| Restrict an agent once it has sent a proof | A forger never sends one |
+| A daemon's boot demands proofs | A forger boots the daemon's id without that demand. If the demand persisted, no agent could be rolled back |
 
 ## Test
 
