@@ -1,13 +1,40 @@
 """Predicts from the status reports how full a movement of PG copies leaves each daemon."""
 
 import collections
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from clustermap import RejectedError
 
 # Below the ratio at which a daemon is flagged as full, because PGs differ in size and clients keep writing.
 MAX_FILL_RATIO = 0.9
+# A daemon reports at least every 5 s, and a new leader starts without reports.
+_REPORT_TIMEOUT_S = 6
+_POLL_INTERVAL_S = 0.2
+
+
+class UsageReader:
+    """Reads /v1/usage for the steps of one command."""
+
+    def __init__(self, get_usage: Callable[[], Any]) -> None:
+        self._get_usage = get_usage
+        self._silent_ids: set[int] = set()
+
+    def read_usage(self, movement: list[Any]) -> Any:
+        """Waits for the report of each daemon that gains copies, unless an earlier call waited for it in vain."""
+        target_ids = {change["id"] for pool in movement for change in pool["copy_changes"] if change["count"] > 0}
+        deadlines: dict[int, float] = {}
+        while True:
+            usage, now = self._get_usage(), time.monotonic()
+            reported_ids = {daemon["id"] for daemon in usage["daemons"]}
+            self._silent_ids -= reported_ids
+            missing_ids = target_ids - reported_ids - self._silent_ids if usage["has_reports"] else set()
+            deadlines = {daemon_id: deadlines.get(daemon_id, now + _REPORT_TIMEOUT_S) for daemon_id in missing_ids}
+            self._silent_ids |= {daemon_id for daemon_id, deadline in deadlines.items() if now >= deadline}
+            if missing_ids <= self._silent_ids:
+                return usage
+            time.sleep(_POLL_INTERVAL_S)
 
 
 def _estimate_copy_sizes(usage: Any, movement: list[Any], pools: Sequence[Any]) -> dict[str, float]:

@@ -63,10 +63,9 @@ def _wait_before_step(invocation: Invocation, completed_step_count: int) -> None
     time.sleep(invocation.options.pause)
 
 
-def _check_capacity(invocation: Invocation, movement: list[Any]) -> None:
+def _check_capacity(invocation: Invocation, reader: capacity.UsageReader, movement: list[Any]) -> None:
     if not invocation.options.force:
-        client = invocation.client
-        capacity.check_capacity(client.get_usage(), movement, client.list_pools()["items"])
+        capacity.check_capacity(reader.read_usage(movement), movement, invocation.client.list_pools()["items"])
 
 
 def _make_batch(invocation: Invocation, commands: list[Any]) -> Any:
@@ -93,10 +92,11 @@ def run_balancer(invocation: Invocation) -> Any:
         return summary | {"status": "dry_run" if invocation.options.dry_run else "applied"}
     confirm_action(invocation, f"balancing moves {plan['move_count']} of {plan['copy_count']} PG copies")
     move_count = step_count = rejection_count = 0
+    usage_reader = capacity.UsageReader(invocation.client.get_usage)
     while plan["commands"] and step_count != invocation.options.steps:
         _wait_before_step(invocation, step_count)
         plan = _read_plan(invocation)
-        _check_capacity(invocation, plan["step_movement"])
+        _check_capacity(invocation, usage_reader, plan["step_movement"])
         try:
             _apply_commands(invocation, plan["commands"])
             move_count += plan["step_move_count"]
@@ -132,7 +132,8 @@ def reweight_in_steps(invocation: Invocation) -> Any:
     reweights = [{"type": "daemon.reweight", "id": daemon_id, "weight": weight} for daemon_id in ids]
     invocation.client.preview_command(_make_batch(invocation, reweights))
     plan = read_plan()
-    _check_capacity(invocation, plan["movement"])
+    usage_reader = capacity.UsageReader(invocation.client.get_usage)
+    _check_capacity(invocation, usage_reader, plan["movement"])
     moved_count, estimated_count = _count_moved_pgs(plan["movement"]), _estimate_step_count(invocation, plan)
     summary = {"daemon_count": len(ids), "moved_pg_count": moved_count, "step_count": estimated_count}
     if options.dry_run:
@@ -145,7 +146,7 @@ def reweight_in_steps(invocation: Invocation) -> Any:
         if not plan["is_repair"]:
             _wait_before_step(invocation, step_count)
             plan = read_plan()
-        _check_capacity(invocation, plan["step_movement"])
+        _check_capacity(invocation, usage_reader, plan["step_movement"])
         _apply_commands(invocation, plan["commands"])
         step_count += 1
         moved_count += (count := _count_moved_pgs(plan["step_movement"]))
