@@ -68,7 +68,9 @@ bool ReplicaClient::is_stale() const {
 int64_t ReplicaClient::get_cluster_time_ms() const {
   // With quorum, a request's read barrier can pass although is_stale() is true, so the wall clock alone is not used.
   const bool uses_status = !is_stale() || (status_.quorum() && !boot_clock_offset_ms_);
-  if (status_.expiry_time_ms() != 0 && uses_status) return net::get_unix_time_ms() + status_.clock_offset_ms();
+  // The offset is wrong from a step of the wall clock until the next status, but the lower bound is not.
+  if (status_.expiry_time_ms() != 0 && uses_status)
+    return std::max(net::get_unix_time_ms() + status_.clock_offset_ms(), status_.expiry_time_ms());
   // The wall clock may have been corrected since the offset was measured.
   const int64_t time_ms = boot_clock_offset_ms_ ? get_boot_time_ms() + *boot_clock_offset_ms_ : net::get_unix_time_ms();
   return std::max(time_ms, status_.expiry_time_ms());

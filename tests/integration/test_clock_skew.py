@@ -190,3 +190,16 @@ def test_clock_step_without_quorum_changes_no_expiry_of_a_token(steppable_cluste
         set_clock_offset(offset_s)
         assert member.get("/v1/pools", token="valid").status == 200
         assert member.get("/v1/pools", token="expired").status in (401, 503)
+
+
+def test_clock_step_with_quorum_admits_no_expired_token(steppable_cluster):
+    cluster, set_clock_offset = steppable_cluster
+    member = cluster.members[0]
+    time.sleep(3)  # The lower bound of the cluster time is up to 2 s behind it.
+    for offset_s in (-7200, 7200, 0):
+        set_clock_offset(offset_s)
+        # The gateway learns the new offset only from its replica's next status.
+        deadline = time.monotonic() + 1
+        while time.monotonic() < deadline:
+            assert member.get("/v1/pools", token="expired").status in (401, 503)
+            assert member.get("/v1/pools", token="valid").status in (200, 503)
