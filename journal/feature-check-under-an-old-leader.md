@@ -14,4 +14,5 @@ reachable. A relay of 0.4 sends no such list, so the member counted as failed.
 **Cost.** While a member is down and the leader runs 0.4, an upgraded follower answers 503 to an unforced command that first
 requires a feature. The message names the remedy, which is to send it to the leader.
 
-**Test.** `test_feature_check_waits_for_a_member_that_only_an_old_leader_reaches` in `tests/integration/test_silent_roles.py`.
+**Test.** `test_feature_check_waits_for_a_member_that_only_an_old_leader_reaches` in `tests/integration/test_silent_roles.py`,
+which has the cost as an expected failure.

@@ -10,7 +10,7 @@ import pytest
 from clustermap.peering import DaemonProcess
 from clustermap.subscriber import Credentials, Subscriber
 from harness import wait_until
-from harness.known_issues import check_promise, mark_known_issue
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.signed_hello import hash_name, send_relay_hello
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 from harness.upgrades import finalize_upgrade, replace_program, transfer_leadership
@@ -142,6 +142,15 @@ def test_feature_check_waits_for_a_member_that_only_an_old_leader_reaches(create
         for _ in range(5):
             assert observer.send_command(REQUIREMENT).status == 503
         assert "vm" in leader.send_command(REQUIREMENT).json["error"]["message"]
+
+
+@requires_release
+@mark_known_issue("a leader of 0.4 does not list the members that it reaches")
+def test_feature_check_passes_a_failed_member_under_an_old_leader(create_cluster):
+    _, observer, member = start_releases(create_cluster, "old new old")
+    member.kill()
+    is_applied = is_reached_within(lambda: observer.send_command(REQUIREMENT).status == 200, timeout_s=15)
+    check_promise(is_applied, "the follower refuses the requirement")
 
 
 OLD_ROUTE_MARKS = [requires_release, mark_known_issue("a member of 0.4 neither sends nor forwards an indirect message")]
