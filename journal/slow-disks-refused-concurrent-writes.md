@@ -17,7 +17,13 @@ still takes two fsyncs, so the slowest disks that avoid every timeout are faster
 
 **Test.** `SteadilySlowDisks*` and `RemovalNeedsOneProbe` in `tests/simulation/scenarios/stalled_disk_test.cc`.
 
-**Still open.** With an fsync of 2 s, a removal gets 503, and six writers got 14 results and 15 times `no_quorum`. Release 0.4
-applied the removal and all 32 writes. A write waits for the vote in progress and for its own, so for four fsyncs, and the limits
-of a probe (4 s), a seal (5 s) and a reply (8 s) are fixed. They could grow with the steady sync time of the fastest majority,
-which has not been tried. `tests/simulation/scenarios/slow_disks_test.cc` has the expected failures.
+**Slower disks.** With an fsync of 2 s, a removal still got 503, and six writers got 37 results and 104 times `no_quorum`. Release
+0.4 refused none. A write waits for the vote in progress and for its own, so for four fsyncs, and the limits of a probe (4 s), a seal
+(5 s) and a reply (8 s) were fixed. Each member's status now has the shorter of its last two syncs. Those limits, that of a stalled
+voter and that of `tokens.bin` grow by twice the time by which the fastest majority exceeds 1 s, up to 12 s. A slow leader may lag
+by 7.5 s instead of 4.5 s. The writers then got 41 results and one 504, and the removal applied in 13 s. With an fsync of 3 s, every
+write applied after the first 20 s. An outage that follows such syncs is reported up to 12 s later.
+
+**Still open.** The first two slow syncs cannot be told from a stall, after which writes must be refused. Members of 0.4 report no
+duration, and an fsync above 3.5 s exceeds the limit. `tests/simulation/scenarios/slow_disks_test.cc` has the tests, and an expected
+failure for the first case.

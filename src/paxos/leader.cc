@@ -339,7 +339,7 @@ bool Leader::poll_disk_lag() {
   }
   // A disk that is as slow as the majority's lags by up to one sync.
   const Duration max_lag = context_.settings.max_disk_lag;
-  return context_.now - sample_time_ >= std::clamp(commit_latency_, max_lag, 3 * max_lag) ||
+  return context_.now - sample_time_ >= std::clamp(commit_latency_, max_lag, 5 * max_lag) ||
          acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes;
 }
 

@@ -20,6 +20,8 @@ struct Context {
   const MemberTable& members;
   const ClusterClock& clock;
   Duration now{};
+  // Added to the timeouts that wait for a disk. It is 0 unless every majority has a steadily slow disk.
+  Duration slow_disk_margin{};
 
   bool is_reachable(MemberId id) const { return id == member_id || members.is_reachable(id, now); }
 

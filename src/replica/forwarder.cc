@@ -88,7 +88,7 @@ std::optional<pb::CommandError> Forwarder::find_reason_to_fail(const Submission&
       (leader_id == 0 || submission.decline_reason)) {
     return submission.decline_reason.value_or(make_no_quorum_error(context_.member_id));
   }
-  if (age >= context_.settings.result_timeout + kReplyTimeoutMargin) {
+  if (age >= context_.settings.result_timeout + kReplyTimeoutMargin + context_.slow_disk_margin) {
     return make_error(ErrorCode::kTimeout,
                       fmt::format("the leader sent no result within {} ms", age / milliseconds(1)));
   }
@@ -184,7 +184,8 @@ void Forwarder::deliver_replies() {
       finish_submission(position, std::move(*reply.mutable_reply()));
     } else {
       submission.decline_reason = reply.declined();
-      if (reply.declined().code() == ErrorCode::kUnavailable) submission.decline_timeout = kDiskProbeTimeout;
+      if (reply.declined().code() == ErrorCode::kUnavailable)
+        submission.decline_timeout = kDiskProbeTimeout + context_.slow_disk_margin;
       submission.next_attempt_time = context_.now + kDeclinedRetryInterval;
     }
   }

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/revocation.h"
 #include "protocol/past_epoch.h"
+#include "replica/sync_monitor.h"
 
 namespace clustermap::replica {
 namespace {
@@ -143,6 +144,10 @@ void Node::handle_peer_disconnection(MemberId peer_id) {
 
 void Node::handle_write_progress(const store::WriteProgress& progress) {
   buffer_.release_batches(progress.written_sequence);
+  if (!unsynced_writes_.empty() && unsynced_writes_.front().batch_sequence <= progress.synced_sequence) {
+    const Duration start_time = std::max(sync_time_, unsynced_writes_.front().write_time);
+    log_sync_durations_ = {log_sync_durations_.back(), context_.now - start_time};
+  }
   if (std::exchange(synced_sequence_, progress.synced_sequence) < progress.synced_sequence) sync_time_ = context_.now;
   std::optional<paxos::WriteSequence> synced_write;
   for (; !unsynced_writes_.empty() && unsynced_writes_.front().batch_sequence <= synced_sequence_;
@@ -464,7 +469,8 @@ void Node::update_quorum() {
 bool Node::has_quorum() const {
   // A seal waits for one sync or for two.
   const Duration steady_delay = 2 * synced_seal_announcer_.get_last_publication_delay();
-  const Duration max_delay = kMaxPublicationDelay + std::min(steady_delay, kMaxSteadyPublicationDelay);
+  const Duration max_delay =
+      kMaxPublicationDelay + std::min(steady_delay, kMaxSteadyPublicationDelay) + context_.slow_disk_margin;
   return quorum_seal_count_ && synced_seal_announcer_.get_seal_count() >= *quorum_seal_count_ &&
          synced_seal_announcer_.get_state().epoch > 0 && synced_seal_announcer_.get_delay() < max_delay &&
          !core_->is_suspect();
@@ -479,6 +485,7 @@ void Node::send_member_status() {
   *message.mutable_status()->mutable_clock() = clock_.make_reading();
   for (const pb::PaxosMember& peer : core_->get_peers()) host_.send_to_peer(peer.id(), message);
   members_.record_status(options_.member_id, message.status(), context_.now);
+  context_.slow_disk_margin = compute_slow_disk_margin(context_);
 
   // A report may have been lost if no result was installed for a whole interval.
   const CommandIndex installed_index = sequencer_.get_installed_index();

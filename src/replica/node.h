@@ -70,6 +70,7 @@ class Node {
   CommandIndex get_synced_command_index() const { return synced_seal_announcer_.get_command_index(); }
   MemberId get_leader_id() const { return storage_failure_ ? 0 : core_->get_leader_id(); }
   bool is_reachable(MemberId member_id) const { return context_.is_reachable(member_id); }
+  Duration get_slow_disk_margin() const { return context_.slow_disk_margin; }
   bool has_open_submissions() const { return !forwarder_.is_idle(); }
   bool has_unresolved_commands() const { return sequencer_.get_accepted_index() > sequencer_.get_installed_index(); }
   // Increases whenever the members or the revocation records may have changed.
@@ -166,6 +167,7 @@ class Node {
   std::deque<UnsyncedWrite> unsynced_writes_;
   uint64_t synced_sequence_ = 0;
   Duration sync_time_ = paxos::kDistantPast;
+  std::array<Duration, 2> log_sync_durations_{};  // The latest one is last.
   Duration next_disk_probe_time_{};
   bool is_state_changed_ = false;
   uint64_t access_version_ = 0;

@@ -49,6 +49,7 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_lacks_request_ids(lacks_request_ids());
   status.set_majority_recorded_index(majority_recorded_index_);
   status.set_syncs_during_download(snapshots_.is_receiving() && context_.now - sync_time_ < kMaxSyncAge);
+  status.set_steady_sync_ms(std::ranges::min(log_sync_durations_) / std::chrono::milliseconds(1));
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::State::kHalted) {
     status.set_state("failed");

@@ -2,6 +2,22 @@
 
 namespace clustermap::replica {
 
+Duration compute_slow_disk_margin(const Context& context) {
+  // The fixed timeouts suffice up to the first duration. The second bounds the time until an outage is reported.
+  constexpr Duration kMinSlowSyncDuration = std::chrono::seconds(1);
+  constexpr Duration kMaxSlowSyncDuration = std::chrono::seconds(7);
+  std::vector<Duration> durations;
+  for (const pb::PaxosMember& member : context.core.get_configuration().members()) {
+    if (member.learner() || !context.is_reachable(member.id())) continue;
+    durations.emplace_back(std::chrono::milliseconds(context.members.get_status(member.id()).steady_sync_ms()));
+  }
+  if (durations.size() < context.get_majority_size()) return {};
+  std::ranges::sort(durations);
+  const Duration duration = durations[context.get_majority_size() - 1];
+  // A write waits for the sync in progress and for its own.
+  return 2 * (std::clamp(duration, kMinSlowSyncDuration, kMaxSlowSyncDuration) - kMinSlowSyncDuration);
+}
+
 void SyncMonitor::update_progress() {
   // The voters outside the first majority sync the probe a little later.
   if (context_.core.get_commit_index() < probe_index_) next_probe_time_ = context_.now + kProbeInterval;
@@ -32,7 +48,8 @@ void SyncMonitor::propose_probe() {
 
 bool SyncMonitor::is_stalled(MemberId voter_id) const {
   const auto voter = voters_.find(voter_id);
-  return voter != voters_.end() && context_.now - voter->second.wait_start_time >= voter->second.stall_timeout;
+  return voter != voters_.end() &&
+         context_.now - voter->second.wait_start_time >= voter->second.stall_timeout + context_.slow_disk_margin;
 }
 
 bool SyncMonitor::has_synced_recently(MemberId voter_id) const {

@@ -6,6 +6,9 @@
 
 namespace clustermap::replica {
 
+// Returns Context::slow_disk_margin: twice the time by which the fastest reachable majority's syncs exceed a second.
+Duration compute_slow_disk_margin(const Context& context);
+
 // Tells a leader which voters sync the log. A member whose disk hangs still answers heartbeats.
 class SyncMonitor {
  public:
@@ -14,7 +17,7 @@ class SyncMonitor {
   void update_progress();
   // Proposes an empty entry, which every voter has to sync, unless the last one is recent or not chosen yet.
   void propose_probe();
-  // Whether the voter has unsynced entries, and has synced none for its `stall_timeout`.
+  // Whether the voter has unsynced entries, and has synced none for its `stall_timeout` plus the slow disk margin.
   bool is_stalled(MemberId voter_id) const;
   // Whether the voter has synced an entry within its `stall_timeout`.
   bool has_synced_recently(MemberId voter_id) const;

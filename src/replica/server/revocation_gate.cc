@@ -68,7 +68,7 @@ void RevocationGate::delay_reply(const SubmitHandler& on_reply, bool is_own_remo
   if (command_index == 0) return on_reply(std::move(reply));
   revocations_.require_index(command_index);
   delayed_replies_.push_back({std::move(reply), on_reply, std::move(answer_indexes), command_index, epoch,
-                              is_own_removal, net::Clock::now() + kRecordingTimeout});
+                              is_own_removal, net::Clock::now() + kRecordingTimeout + node_.get_slow_disk_margin()});
 }
 
 bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessage& message) {

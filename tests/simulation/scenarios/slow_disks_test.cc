@@ -24,7 +24,7 @@ class SlowDisks : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowDisks, testing::Range(0, 3));
 
-// Expected failure: a write waits for two syncs, which exceed the fixed timeouts.
+// A write waits for two syncs, which exceed the timeouts of fast disks.
 TEST_P(SlowDisks, ConcurrentWritesApply) {
   slow_down_majority(6400ms);
   std::vector<const Client::Request*> requests;
@@ -33,15 +33,52 @@ TEST_P(SlowDisks, ConcurrentWritesApply) {
     scheduler.run_for(700ms);
   }
   const bool are_applied = std::ranges::all_of(requests, [&](const auto* request) { return is_applied(*request); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_applied), "are_applied");
+  EXPECT_TRUE(are_applied);
 }
 
-// Expected failure: the probe of the disks exceeds its fixed timeout.
+// Expected failure: the first slow syncs cannot be told from a stall.
+TEST_P(SlowDisks, WriteAppliesWhileTheDisksTurnSlow) {
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(6400ms);
+  client.submit_command(*leader, make_map_command("t/0"));
+  scheduler.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied(client.submit_command(*leader, make_map_command("t/1")))),
+                          "is_applied");
+}
+
+// The probe of the disks exceeds its timeout for fast disks.
 TEST_P(SlowDisks, RemovalApplies) {
   slow_down_majority(4400ms);
   scheduler.run_for(20s);
   const pb::Command removal = make_member_command(pb::Command::REMOVE_MEMBER, followers[2]->get_id());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied(client.submit_command(*followers[3], removal))), "is_applied");
+  EXPECT_TRUE(is_applied(client.submit_command(*followers[3], removal)));
+}
+
+TEST_P(SlowDisks, StallAfterSlowSyncsEndsTheQuorum) {
+  slow_down_majority(6400ms);
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(10min);
+  std::optional<pb::SubmitAnswer> answer;
+  const auto submit_command = [&](replica::Node& node) {
+    pb::ReplicaRequest::Submit submit;
+    *submit.add_commands() = make_map_command("t/0");
+    node.submit_commands(submit, [&](const pb::ReplicaEvent::SubmitReply& reply) { answer = reply.answers(0); });
+  };
+  followers[3]->post_input(submit_command);
+  ASSERT_TRUE(scheduler.run_until([&] { return answer.has_value(); }, 20s));
+  EXPECT_TRUE(std::exchange(answer, {}).value_or(pb::SubmitAnswer()).has_unknown());
+  scheduler.run_for(2s);
+  followers[3]->post_input(submit_command);
+  ASSERT_TRUE(scheduler.run_until([&] { return answer.has_value(); }, 2s));
+  EXPECT_TRUE(answer.value_or(pb::SubmitAnswer()).has_refused());
+}
+
+TEST_P(SlowDisks, TimeoutsGrowOnlyWhileAMajorityIsSlow) {
+  const auto get_margin = [&] { return followers[3]->get_node()->get_slow_disk_margin(); };
+  slow_down_majority(3s);
+  EXPECT_GT(get_margin(), 3s);
+  for (Machine* machine : {leader, followers[0]}) machine->set_sync_latency(1ms);
+  ASSERT_TRUE(wait_for_write(5s));
+  scheduler.run_for(1s);
+  EXPECT_EQ(get_margin(), 0s);
 }
 
 }  // namespace
