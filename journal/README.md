@@ -105,6 +105,7 @@ names the last commit that changed its substance.
 ## Tests and measurement
 
 - [Making the simulation find bugs](simulation.md)
+- [Whether the regression tests fail without their fixes](regression-tests-against-0.4.md)
 - [The fault test](fault-test.md)
 - [Checking freshness, clocks and agents in the fault test](freshness-fault-test.md)
 - [Restores, features and peering in the fault test](restore-fault-test.md)
@@ -121,6 +122,7 @@ names the last commit that changed its substance.
 One file for each: who found it, how it showed, its cause, its fix or the failed attempts, and its test.
 
 - [600 failure reports made five epochs](five-failure-epochs.md)
+- [A backward step of the clock admitted an expired token](clock-step-admitted-an-expired-token.md)
 - [A bare majority takes no write over a link of 30 kB/s](repeated-chunks-on-a-slow-link.md)
 - [A barrier counted daemons that could not stop a lost process](barrier-counted-daemons-without-lost-epoch.md)
 - [A barrier never succeeded after an agent's mirror led its feed](barrier-after-leading-mirror.md)
@@ -172,6 +174,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A fresh map lacked a requested section](fresh-map-lacked-section.md)
 - [A full disk disabled the quarantine](full-disk-disabled-the-quarantine.md)
 - [A full log pipe blocked every role](blocked-log-pipe.md)
+- [A guard refused safe commands after the controller skipped epochs](guard-refused-after-a-snapshot.md)
 - [A higher min_size stopped a degraded PG](raised-min-size-stopped-io.md)
 - [A history page carried the epoch that fenced its receiver](history-page-with-fencing-epoch.md)
 - [A host that lost its data network stayed up](isolated-host-stayed-up.md)
@@ -181,6 +184,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A lagging member kept a source with a hung disk or a slow link](catch-up-kept-a-faulty-source.md)
 - [A lasting latency hid the age of notices](lasting-latency-hides-notice-age.md)
 - [A leader that could not commit was never replaced](leader-without-commit-progress.md)
+- [A leader with a round trip of 1 to 5 s left every subscriber stale](lasting-latency-of-the-leader.md)
 - [A learner that never started blocked the recovery of all voters](learner-blocked-recovery.md)
 - [A library call in an exit handler overwrote the heap](library-call-in-exit-handler.md)
 - [A list of the latest epochs ended at 1,000](latest-epochs-limited-to-one-page.md)
@@ -271,6 +275,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A revoked admin token still changed the cluster](revoked-admin-changed-cluster.md)
 - [A revoked mapping received records after a compaction](mapping-after-compaction.md)
 - [A revoked token followed the audit trail on a member with a stalled disk](revoked-token-followed-audit-trail.md)
+- [A role that hung after its event loop was not restarted](role-hung-after-its-event-loop.md)
 - [A rollback to 0.4 lifts the restriction of an enroller's agent](rollback-ignores-session-proofs.md)
 - [A scan ended without an error at a damaged block](scan-ended-at-damaged-block.md)
 - [A short pause refused every token with an expiry](short-pause-refused-valid-tokens.md)
@@ -284,6 +289,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A stalled disk blocked `/metrics`](disk-stall-blocked-metrics.md)
 - [A stalled disk blocked the supervisor](stalled-disk-blocked-supervisor.md)
 - [A stalled disk exhausted a member's memory](stalled-disk-exhausted-memory.md)
+- [A stalled lookup of a request id could skip the archive](stalled-lookup-skipped-the-archive.md)
 - [A standalone relay forwarded a session whose proof it had not verified](relay-forwarded-unproved-session.md)
 - [A subscriber without the topology section ignored revocations](revocations-without-topology.md)
 - [A timeout in the leader's queue was answered `unknown`](batched-queue-timeout-was-unknown.md)
@@ -291,6 +297,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A trial hung on an inherited lock of tcmalloc](trial-polled-an-inherited-lock.md)
 - [A trial ran the application's `pthread_atfork` handlers](trial-runs-fork-handlers.md)
 - [A voter that downloaded a snapshot blocked a removal](downloading-voter-blocked-a-removal.md)
+- [After a leader change, `daemon drain` skipped its capacity limit](drain-skipped-capacity-after-failover.md)
 - [After a write error, an idle cache stayed empty](cache-after-write-error.md)
 - [An acting set stayed longer than a lowered size](acting-set-longer-than-size.md)
 - [An agent kept the credential of a removed standby](agent-kept-credential-of-removed-standby.md)
@@ -301,6 +308,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An application's fork() blocked the library's event loop](concurrent-fork-blocked-trial.md)
 - [An applied command was answered `refused`](applied-command-answered-refused.md)
 - [An archived store reverted a rotation](archived-store-reverted-a-rotation.md)
+- [An earlier report confirmed those of an isolated rack](earlier-report-confirmed-an-isolated-rack.md)
 - [An edited process count made a member look silent](edited-relay-process-count.md)
 - [An empty high-water mark counted as epoch 0](empty-high-water-mark.md)
 - [An empty member restarts its download when a sender of release 0.4 changes](old-sender-change-restarts-download.md)
@@ -309,6 +317,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An epoch from `published.bin` hid the history](recovered-epoch-hid-the-history.md)
 - [An idle cluster with slow disks refused key denials and removals](slow-disks-refused-key-denial.md)
 - [An ignored status report left the earlier one in force](delayed-status-report-left-earlier-one.md)
+- [An import resumed, or deleted, the progress of another file from its path](import-resumed-another-file.md)
 - [An import that is resumed across a finalization repeats batches](import-resumed-across-a-finalization.md)
 - [An import that the tool of 0.4 started after the finalization was applied again](import-by-the-old-tool-after-a-finalization.md)
 - [An import with another token repeated an interrupted batch](import-repeated-an-interrupted-batch.md)
@@ -326,8 +335,10 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Any blocked PG failed every barrier](blocked-pg-failed-every-barrier.md)
 - [Any orchestrator could lift the fences of a revoked client](revoked-client-fences-lifted.md)
 - [Barriers failed while most daemons were down and one was marked lost](stopped-majority-blocked-barriers.md)
+- [Before the finalization, a cluster operation followed its token's revocation](revoked-admin-before-finalization.md)
 - [Before the finalization, a restarted majority waited for the whole history](pending-upgrade-delayed-quorum.md)
 - [Bulk writes let the slowest rack's daemons turn stale](slow-rack-turns-stale.md)
+- [CI upgraded only from release 0.2](ci-upgraded-only-from-0.2.md)
 - [Cancelling a thread in `fork()` deadlocked the library](cancelled-fork-deadlocked-the-library.md)
 - [Copies of high-water marks accumulated in shared memory](mark-copies-accumulated.md)
 - [Daemons that hung but sent beacons stayed up](hung-daemons-stayed-up.md)
@@ -375,6 +386,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The balancer stopped 1.14 PGs from a share](balancer-stopped-early.md)
 - [The cache's list of revocations had no checksum](cached-revocations-had-no-checksum.md)
 - [The capacity check took an erasure shard for a whole copy](capacity-check-overestimated-erasure-pools.md)
+- [The check of features passed behind a cut link under a leader of 0.4](feature-check-under-an-old-leader.md)
 - [The check of the writes ignored the rest of the map](write-check-ignored-the-map.md)
 - [The check of the writes rejected a valid batch](write-check-rejected-valid-batch.md)
 - [The check's placements delayed fences and rejected valid pools](placement-check-delayed-fences.md)
@@ -385,6 +397,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The fill of a failed host ignored its step limit](fill-of-failed-host-ignored-steps.md)
 - [The first step of a fill returned every overridden PG](fill-returned-overridden-pgs-at-once.md)
 - [The healthy side of a partition was marked down](healthy-side-marked-down.md)
+- [The history download gave up epochs that another peer had](backfill-stopped-at-a-trimmed-peer.md)
 - [The largest daemons could be drained together in small steps](largest-daemons-shrank-together.md)
 - [The last step of a drain moved every overridden PG](drain-moved-overridden-pgs-at-once.md)
 - [The leader resent its window to a stalled follower in a busy loop](resend-loop-to-stalled-follower.md)
@@ -411,6 +424,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The status page showed outdated values as current](status-page-outdated-values.md)
 - [The status page's Pause showed an error after a restore](paused-epoch-list-failed-after-restore.md)
 - [The tests of an unknown field used a declared one](unknown-field-test-used-declared-slot.md)
+- [The timeout of a revocation named no member](unconfirmed-revocation-named-no-member.md)
 - [The token limit counted previous secrets, and blocked `token recover`](token-limit-counted-secrets.md)
 - [The upgrade test required an attachment that the library refuses](upgrade-test-required-a-refused-agent.md)
 - [The wrong commands waited for tokens.bin](wrong-commands-waited-for-the-token-file.md)
@@ -426,10 +440,12 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [`DaemonPgs` missed an interval within a gap](daemon-pgs-after-gap.md)
 - [`clustermapctl` altered or dropped what was typed](clustermapctl-altered-input.md)
 - [`clustermapctl` printed a fenced client like an unfenced one](fenced-client-printed-as-unfenced.md)
+- [`disk_low` omitted the member's directory and `run/`](disk-low-omitted-the-member-directory.md)
 - [`history` hid a deletion after another pool took the name](history-hid-a-deletion-after-a-rename.md)
 - [`history` omitted authors, deletions and its staleness](history-omitted-authors.md)
 - [`lost_epoch` was below the epoch of `daemon.mark_lost`](lost-epoch-below-command.md)
 - [`member wait` ignored `history_incomplete`](member-wait-ignored-incomplete-history.md)
+- [`member wait` returned while subscribers were disconnecting](member-wait-ignored-disconnections.md)
 - [`memory_limit_low` showed only on the affected member](memory-warning-was-not-shared.md)
 - [`module_interpreted` outlasted the finalization](interpreter-warning-outlasted-finalization.md)
 - [`tokens.bin` lost revocations](token-file-lost-revocations.md)
@@ -438,5 +454,6 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [`undo` deleted a pool that nobody had reported empty](undo-deleted-unreported-pool.md)
 - [`undo` dropped the owner of a fence](undo-dropped-fence-owner.md)
 - [`undo` lifted the restriction of an enroller's agent](undo-lifted-an-agents-restriction.md)
+- [`undo` shortened a fence whose commit an outage had delayed](undo-shortened-a-delayed-fence.md)
 - [`undo` succeeded without restoring a field](undo-did-not-check-its-result.md)
 - [`undo` succeeded without restoring exactly its command](undo-was-inexact.md)
