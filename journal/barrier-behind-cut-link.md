@@ -20,3 +20,5 @@ release, it is another member of this release.
 - Every member that the asking one reaches runs 0.4. Such a replica passes a peer's routed message only to its own roles.
 
 **Tests.** The tests of a "member that only the leader reaches" in `tests/integration/test_silent_roles.py`, with both expected failures.
+
+An independent model cut a link in four combinations of five members and restarted the asking gateway. No barrier passed a silent daemon.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_clock_step_with_quorum_admits_no_expired_token` fails without the fix.
+
+An independent model read each use of that time and reran the tests of wrong clocks, and found nothing.

@@ -34,3 +34,6 @@ expected failures.
 **Test.** `tests/integration/test_delayed_notices.py`, `test_report_that_waited_in_a_paused_member_is_ignored`,
 `tests/unit/feed/notice_age_test.cc`,
 `Liveness.IgnoresAFailureReportThatItsWithdrawalHasOvertaken` and `Liveness.ShutdownNoticeDoesNotEndALaterBootOfTheSameProcess`.
+
+An independent model showed that a report still counts if the leader changes while the relay of 0.4 is paused, because the new
+leader has not probed that relay. Ignoring each relay's first notices would delay boots and failure reports. That has an expected failure.

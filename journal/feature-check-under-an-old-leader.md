@@ -16,3 +16,5 @@ requires a feature. The message names the remedy, which is to send it to the lea
 
 **Test.** `test_feature_check_waits_for_a_member_that_only_an_old_leader_reaches` in `tests/integration/test_silent_roles.py`,
 which has the cost as an expected failure.
+
+An independent model showed that the check still passes if the answering member runs 0.4, which has an expected failure too.

@@ -22,3 +22,6 @@ after a restore that recorded owners under the module of 0.4. A finalization mak
 
 **Test.** `AFinalizationDeletesTheFenceOwners…` and `AFinalizationReservesTheFences…` in `tests/unit/module/token_scope_test.cc`.
 `tests/integration/test_fence_owner_rollback.py` runs the module of 0.4, and has the expected failure.
+
+An independent model tried two rollbacks with restarts, and no other token could lift a fence. After 0, 20 and 200 revocations of
+other clients under 0.4, the unchanged owner was refused for 0, 12 and 39 of 40 clients, which has an expected failure too.

@@ -23,3 +23,6 @@ computes the result. An upgraded follower must report that same result, and sees
 `epoch_full` although it is another command. During an upgrade, it may cause a change of leader, or get 503 until that is done.
 
 **Tests.** `tests/simulation/scenarios/exact_epoch_test.cc`, and `tests/integration/test_lost_epoch.py`, which has the expected failure.
+
+An independent model sent it among fences while mixed clusters changed their leader, and found one outcome for each request. It
+showed that a leader of 0.4 that inherits the command from one of 0.5 still seals early, which has an expected failure too.

@@ -15,6 +15,8 @@ from harness.slow_link import SlowLink
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, send_hello
 from harness.upgrades import transfer_leadership
 from test_guard_upgrade import OLD_PROGRAM
+from test_restore_limits import requires_release
+from test_silent_roles import start_releases
 
 MAX_NOTICE_AGE_S = 3
 
@@ -239,3 +241,17 @@ def test_report_that_waited_in_a_replica_across_a_controller_restart_is_ignored(
                 for process_id in leader.find_process_ids("controller"):
                     os.kill(process_id, signal.SIGKILL)
             assert count_clean_pgs(cluster, send_report, used_bytes + 2) == 0
+
+
+@requires_release
+@mark_known_issue("a leader probes a relay of release 0.4 only after its first notice")
+def test_report_that_waited_in_an_old_member_across_a_change_of_leader_is_ignored(create_cluster):
+    _, old_member, next_leader = start_releases(create_cluster, "new old new")
+    cluster = old_member.cluster
+    with contextlib.closing(connect_daemon(old_member, 0)) as connection:
+        send_report = make_report_sender(old_member, connection)
+        assert count_clean_pgs(cluster, send_report, 1) == 0
+        with delay_notices(old_member.find_process_ids("relay")):
+            send_report(2, True)
+            transfer_leadership(next_leader)
+        check_promise(count_clean_pgs(cluster, send_report, 3) == 0, "the delayed report counts")

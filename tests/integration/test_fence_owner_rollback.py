@@ -62,3 +62,12 @@ def test_owner_from_the_time_of_the_rollback_lifts_its_fence(cluster, change):  
     (member,) = cluster.members
     statuses = get_removal_statuses(member, send_during_rollback(member, CHANGES_OF_OWNER[change]))
     check_promise(statuses["second"] == 200, f"blocklist.remove has the statuses {statuses}")
+
+
+@KNOWN_ISSUE
+def test_unchanged_owner_lifts_its_fence_after_revocations_of_other_clients(cluster):  # noqa: F811
+    (member,) = cluster.members
+    commands = [command | {"name": f"other{index}"} for index in range(300) for command in (GRANT, REVOCATION)]
+    statuses = get_removal_statuses(member, send_during_rollback(member, [{"type": "batch", "commands": commands}]))
+    assert statuses["second"] == 403
+    check_promise(statuses["first"] == 200, f"blocklist.remove has the statuses {statuses}")

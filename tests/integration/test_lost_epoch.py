@@ -2,13 +2,15 @@
 
 import json
 import os
+import signal
 import subprocess
 
 import pytest
 
 from harness import wait_until
 from harness.known_issues import check_promise, mark_known_issue
-from harness.replica_connection import make_daemon_command, make_local_command
+from harness.poison import signal_apply_workers
+from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command
 from harness.tokens import create_token, hash_token
 from harness.upgrades import replace_program, transfer_leadership
 from test_final_outcomes import submit_commands
@@ -23,8 +25,8 @@ def make_large_batch(daemon_id):
     return {"type": "batch", "commands": [command | {"key": f"k{index}"} for index in range(250)]}
 
 
-def mark_lost_after_batches(member, batch_count):
-    """Returns its result. With priority and a principal each, all commands enter the log before the first result."""
+def make_batches_and_mark_lost(member, batch_count):
+    """With priority and a principal each, all commands enter the log before the first result."""
     member.cluster.apply_command({"type": "batch", "commands": list(map(make_daemon_command, range(batch_count)))})
     commands = []
     for index, body in enumerate([*map(make_large_batch, range(batch_count)), MARK_LOST]):
@@ -32,7 +34,12 @@ def mark_lost_after_batches(member, batch_count):
         token = create_token(member.cluster, name, "admin")
         caller = {"principal": name.encode(), "credential": bytes.fromhex(hash_token(token))}
         commands.append(make_local_command(json.dumps(body).encode(), is_priority=True, **caller))
-    *batch_answers, answer = submit_commands(member, commands)
+    return commands
+
+
+def mark_lost_after_batches(member, batch_count):
+    """Returns its result."""
+    *batch_answers, answer = submit_commands(member, make_batches_and_mark_lost(member, batch_count))
     for batch_answer in batch_answers:
         assert batch_answer.HasField("result") and not batch_answer.result.HasField("error"), batch_answer
     return answer.result
@@ -74,3 +81,26 @@ def test_lost_epoch_under_a_leader_of_release_0_4(create_cluster):
     assert not result.HasField("error"), result
     lost_epoch = get_lost_epoch(member)
     check_promise(lost_epoch == result.epoch, f"lost_epoch is {lost_epoch}, and the command's epoch {result.epoch}")
+
+
+@mark_known_issue("a leader of release 0.4 also seals early for a `daemon.mark_lost` that it inherits")
+def test_lost_epoch_after_a_failover_to_release_0_4(create_cluster):
+    cluster = create_old_cluster(create_cluster, 3)
+    new_member, *old_members = cluster.members
+    replace_program(new_member, "clustermapd")
+    transfer_leadership(new_member)
+    commands = make_batches_and_mark_lost(new_member, batch_count=3)
+    cluster.wait_for_convergence()
+    # No other member reports a result, so the commands stay unresolved.
+    signal_apply_workers(cluster.members, signal.SIGSTOP)
+    with ReplicaConnection(new_member, "ADMIN") as connection:
+        connection.send_request(tag=1, submit={"commands": commands})
+        expected_count = len(commands) * len(old_members)
+        wait_until(lambda: cluster.sum_metric("replica_unresolved_commands", old_members) == expected_count, "the log")
+        new_member.kill()
+    signal_apply_workers(old_members, signal.SIGCONT)
+    leader = cluster.wait_for_leader()
+    lost_epoch = wait_until(lambda: get_lost_epoch(leader), "the result of daemon.mark_lost")
+    [result] = leader.get("/v1/commands?order=desc&limit=1").json["items"]
+    assert result["request_id"].encode() == commands[-1]["request_id"]
+    check_promise(lost_epoch == result["epoch"], f"lost_epoch is {lost_epoch}, and the command's is {result['epoch']}")

@@ -153,6 +153,15 @@ def test_feature_check_passes_a_failed_member_under_an_old_leader(create_cluster
     check_promise(is_applied, "the follower refuses the requirement")
 
 
+@requires_release
+@mark_known_issue("a gateway of 0.4 takes a member behind a cut link for a failed one")
+def test_feature_check_of_an_old_member_waits_for_a_member_that_only_the_leader_reaches(create_cluster):
+    leader, observer, member = start_releases(create_cluster, "new old new")
+    with connect_client_behind_cut_link(leader, observer, member):
+        is_applied = is_reached_within(lambda: observer.send_command(REQUIREMENT).status == 200, timeout_s=15)
+        check_promise(not is_applied, "the requirement is applied, although a client lacks the feature")
+
+
 OLD_ROUTE_MARKS = [requires_release, mark_known_issue("a member of 0.4 neither sends nor forwards an indirect message")]
 DISCONNECTED_RELEASES = [pytest.param(releases, marks=OLD_ROUTE_MARKS) for releases in ("new old new", "old new new")]
 
