@@ -280,3 +280,52 @@ def test_restored_fence_keeps_its_expiry_whatever_the_local_clock(ctl, monkeypat
         undo.undo_command(parse_command_line(f"undo {log_index} --yes".split()))
     delay_ms = ctl.get_json(f"blocklist list {client_option}")["items"][0]["expires_at_ms"] - expected_ms
     assert 0 <= delay_ms / 1000 <= time.monotonic() - start_time + 1
+
+
+@pytest.mark.parametrize(
+    "daemon_id, creation, removal",
+    [
+        (50, "attribute set daemon:50 serial 7", "attribute remove daemon:50 serial"),
+        (51, "attribute set host:host51 serial 7", "attribute remove host:host51 serial"),
+        (52, "flag set noin host:host52", "flag unset noin host:host52"),
+        (53, "flag set noin rack:rack53", "flag unset noin rack:rack53"),
+        (54, "override set volumes 3 0 54 --force", "override remove volumes 3"),
+    ],
+)
+def test_record_is_not_restored_for_a_reused_id_or_name(ctl, daemon_id, creation, removal):
+    location = f"--host host{daemon_id} --rack rack{daemon_id} --weight 1"
+    ctl.run_command(f"daemon create {daemon_id} {location}")
+    apply_alone(ctl, creation)
+    log_index = apply_alone(ctl, removal)
+    # Neither another daemon in the scope nor a change of this one prevents the undo.
+    apply_alone(ctl, f"daemon create {daemon_id + 10} {location}")
+    ctl.run_command(f"daemon update {daemon_id} --device-class ssd")
+    ctl.run_command(f"undo {log_index} --dry-run")
+    ctl.run_command(f"daemon remove {daemon_id} {daemon_id + 10} --yes")
+    ctl.run_command(f"daemon create {daemon_id} {location}")
+    assert "has been removed or replaced" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
+
+
+@pytest.mark.parametrize(
+    "pool_name, creation, removal",
+    [
+        ("granted", "client grant orphan --public-key key.pem --pool granted:rw", "client revoke orphan --yes"),
+        ("tagged", "attribute set pool:tagged snapshot 1", "attribute remove pool:tagged snapshot"),
+    ],
+)
+def test_record_of_a_deleted_pool_is_rejected(ctl, pool_name, creation, removal):
+    ctl.run_command(f"pool create {pool_name} --pg-count 8 --size 2")
+    ctl.run_command(creation)
+    log_index = apply_alone(ctl, removal)
+    apply_alone(ctl, f"pool delete {pool_name} --confirm {pool_name} --yes")
+    ctl.run_command(f"pool create {pool_name} --pg-count 8 --size 2")
+    assert "has been deleted" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="if_changes_hash covers only the written keys")
+def test_daemon_id_that_is_reused_after_the_last_check_gets_no_attribute(ctl, monkeypatch):
+    creation = "daemon create 70 --host host70 --rack rack0 --weight 1"
+    ctl.run_command(creation)
+    apply_alone(ctl, "attribute set daemon:70 serial 7")
+    log_index = apply_alone(ctl, "attribute remove daemon:70 serial")
+    check_undo_is_rejected(ctl, monkeypatch, log_index, "submit_and_wait", ["daemon remove 70 --yes", creation])

@@ -14,6 +14,7 @@ from clustermapctl.order_condition import OrderConflictError
 from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
 from clustermapctl.record_names import RECORD_KINDS, format_changed_name
 from clustermapctl.undo_plan import UndoPlan, list_renamed_targets, list_targets, parse_visible_commands, plan_undo
+from clustermapctl.undo_references import TopologyChanges
 from clustermapctl.undo_result import check_restored_items, correct_fence_ttls
 
 _CREDENTIAL_TYPES = ("agent.add", "client.grant", "relay.add")
@@ -66,13 +67,16 @@ def _check_no_later_command(client: Client, log_index: int, commands: list[Any])
     names = {name for name in list_targets(commands) if name not in RECORD_KINDS}
     # A later rename may turn one of these names into one of `names`, or the reverse.
     indexes_by_name: dict[str, int] = {}
+    topology_changes = TopologyChanges()
     for result in epochs.iterate_results(client, log_index + 1):
         log_index = result["log_index"]
         if result["status"] != "applied" or result["principal"] in _CONTROLLER_PRINCIPALS:
             continue
         if (later_commands := parse_visible_commands(result)) is None:
             written_names = _list_written_names(client, result["epoch"])
+            topology_changes.add_written_names(written_names)
         else:
+            topology_changes.add_commands(later_commands)
             written_names = list_renamed_targets(later_commands, [])
             if renames := list(filter(is_pool_rename, later_commands)):
                 indexes_by_name = {apply_renames(name, renames): index for name, index in indexes_by_name.items()}
@@ -83,6 +87,9 @@ def _check_no_later_command(client: Client, log_index: int, commands: list[Any])
     if changed_names := names & indexes_by_name.keys():
         first_index = min(indexes_by_name[name] for name in changed_names)
         raise _make_conflict(first_index, {name for name in changed_names if indexes_by_name[name] == first_index})
+    if replaced_names := topology_changes.list_replaced_references(client, commands):
+        message = f"{output.format_names(replaced_names)} has been removed or replaced since the command"
+        raise _make_rejection("version_mismatch", message)
     return log_index
 
 
@@ -129,6 +136,14 @@ def _list_pool_names(commands: list[Any]) -> list[str]:
     return [name for name in names if name is not None]
 
 
+def _check_pools_exist(commands: list[Any]) -> None:
+    """An item names a deleted pool `#ID`."""
+    for name in _list_pool_names(commands):
+        if name.startswith("#"):
+            message = f"undo would restore a record that refers to the pool with id {name[1:]}, which has been deleted"
+            raise _make_rejection("version_mismatch", message)
+
+
 def _check_pool_ids(client: Client, commands: list[Any], planned_ids: dict[str, int]) -> None:
     """Commands name pools, so after a rename they could write to another pool than that of the plan."""
     current_ids = _read_pool_ids(client)
@@ -143,6 +158,7 @@ def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]
     The second value is None, or the log index from which the leader must check in place of the module.
     """
     client, options = invocation.client, invocation.options
+    _check_pools_exist(plan.commands)
     checked_index = _check_no_later_command(client, options.log_index, plan.commands)
     for command in plan.commands:
         if command["type"] in _CREDENTIAL_TYPES and command.get("if_version") == 0:
