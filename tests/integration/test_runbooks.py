@@ -174,15 +174,48 @@ def test_all_members_move_at_once(site):
         site.connect_subscriber(host).close()
 
 
+def test_move_by_copy_stops_unless_a_quorum_can_form(site):
+    site.install_cluster()
+    site.run_script(f"ssh {site.hosts[5]} systemctl stop clustermap-member")
+
+    def run_move(blocks, moved_ids, copied_ids):
+        source_hosts = " ".join(site.hosts[member_id] for member_id in copied_ids)
+        variables = {"moved_ids": f"({moved_ids})", "source_hosts": f"({source_hosts})"}
+        site.run_runbook("move-member", blocks, hosts=site.format_hosts(1, 2, 3, 4), **variables)
+
+    with pytest.raises(subprocess.CalledProcessError):
+        run_move(slice(0, 2), "1 2", [1, 2])
+    assert all((site.get_state_directory(site.hosts[member_id]) / "pid").exists() for member_id in (1, 2))
+    for moved_ids, copied_ids in [("1", [1]), ("1 2 3 4", [1]), ("1 2 5", [1, 2, 5])]:
+        run_move(slice(0, 1), moved_ids, copied_ids)
+
+
+def test_disk_that_the_quorum_needs_is_not_replaced(site):
+    site.install_cluster()
+    site.run_script(*(f"ssh {site.hosts[member_id]} systemctl stop clustermap-member" for member_id in (4, 5)))
+
+    def has_bare_majority():
+        status = json.loads(site.run_script("clustermapctl -o json status || true"))
+        return status["quorum"] and sum(member["reachable"] for member in status["members"]) == 3
+
+    wait_until(has_bare_majority, "a quorum of three members")
+    with pytest.raises(subprocess.CalledProcessError):
+        site.run_runbook("replace-disk", slice(1, 2), host=site.hosts[3])
+    assert (site.get_state_directory(site.hosts[3]) / "pid").exists()
+    site.run_runbook("replace-disk", slice(1, 2), host=site.hosts[4])
+
+
 def test_disks_are_replaced(site):
     site.install_cluster()
     site.run_clustermapctl("daemon create 17 --host h --rack r --weight 1")
+    # The runbook that added the daemon has left this file.
+    site.run_clustermapctl("key generate daemon-17.pem")
     site.run_runbook("replace-disk", slice(0, -1), host=site.hosts[3])
     site.run_script(f"ssh {site.hosts[3]} 'reboot_host && ! systemctl is-active --quiet clustermap-member'")
     site.erase_disk(3).mkdir()
     site.run_runbook("replace-disk", slice(-1, None), host=site.hosts[3])
     daemon = site.run_clustermapctl(f"--member {site.hosts[3]}:{site.port} daemon show 17")["item"]
-    assert daemon["public_key"] == site.run_clustermapctl("key show daemon-17.pem")["public_key"]
+    assert daemon["public_key"] == site.run_clustermapctl("key show daemon-17-*.pem")["public_key"]
 
 
 def test_command_is_found_and_undone(site):
