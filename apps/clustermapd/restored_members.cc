@@ -31,6 +31,18 @@ void reject_removed_members(const NodeConfig& config, const MemberEvidence& evid
   }
 }
 
+// Adds the members that only config.toml shows. `join` lists a member before its addition, so the list counts only if
+// it lacks every removed member, which shows that `update-members` wrote it after the replacement.
+void add_configured_successors(Members& members, const NodeConfig& config, const pb::RecordedMembers& recorded,
+                               const MemberEvidence& evidence) {
+  if (std::ranges::any_of(evidence.removed_ids, [&](MemberId id) { return config.members.contains(id); })) return;
+  for (const auto& entry : config.members) {
+    const auto is_older = [&](const pb::PaxosMember& member) { return member.id() < entry.first; };
+    if (!evidence.members.contains(entry.first) && std::ranges::all_of(recorded.members(), is_older))
+      members.insert(entry);
+  }
+}
+
 }  // namespace
 
 void MemberEvidence::add_members(const RecordSet& records, const std::set<MemberId>* voter_ids) {
@@ -72,6 +84,7 @@ Members choose_restored_members(const NodeConfig& config, const MemberEvidence& 
     if (member.is_voter.value_or(!is_recorded_learner) && !has_seen_removal)
       add_member(members, config, id, member.address);
   }
+  if (has_missed_removal) add_configured_successors(members, config, *recorded, evidence);
   return members;
 }
 
