@@ -84,6 +84,7 @@ class Daemon {
   void handle_epoch(const clustermap::EpochUpdate& update) {
     is_constructed_.wait(false);
     const ClusterMap& map = update.map;
+    local_copies_.record_map_update(update);
     heartbeats_.record_epoch(map.get_epoch());
     if (update.has_gap || !update.changed_daemon_ids.empty()) heartbeats_.update_peers(map);
     const clustermap::PgChanges changes = pgs_.update_map(map);

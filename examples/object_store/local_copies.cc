@@ -47,6 +47,11 @@ void LocalCopies::record_completed_boot() {
   record_first_use();
 }
 
+void LocalCopies::record_map_update(const clustermap::EpochUpdate& update) {
+  const std::lock_guard lock(map_history_mutex_);
+  map_history_.record_update(update);
+}
+
 // An empty or returning disk must not pass for the one that this daemon had in an earlier boot.
 void LocalCopies::record_first_use() {
   const Json& document = journal_.get_document();
@@ -158,6 +163,8 @@ CopyInfo LocalCopies::describe_copy(PgId id) const {
   for (const auto& [name, object] : get_member(get_copy(id), "objects").items()) {
     info.manifest[name] = object.get<Object>().version;
   }
+  const std::lock_guard lock(map_history_mutex_);
+  info.map_history = map_history_;
   return info;
 }
 

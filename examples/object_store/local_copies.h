@@ -17,6 +17,8 @@ class LocalCopies {
   void record_boot(const ClusterMap& map);
   // Call it after that boot, from which on the disk is in use even if it gets no PG.
   void record_completed_boot();
+  // Call it for every update, in order. It does not wait for the disk.
+  void record_map_update(const clustermap::EpochUpdate& update);
   // Takes a primary's request. Throws if that primary is outdated.
   Json handle_request(const Json& request);
   uint64_t count_bytes(PgId id);
@@ -45,6 +47,8 @@ class LocalCopies {
   Epoch first_boot_epoch_ = 0;
   std::map<PgId, Lease> leases_;
   Lease forgotten_lease_;  // Stands for those that the previous process has granted.
+  mutable std::mutex map_history_mutex_;
+  MapHistory map_history_;
 };
 
 }  // namespace object_store

@@ -110,14 +110,17 @@ std::vector<clustermap::PgInterval> Peering::query_past_intervals() {
   const auto get_started_epoch = [this] { return copies_.at(find_newest_copy()).started_epoch; };
   Epoch searched_epoch = last_epoch + 1;  // The daemons of the intervals from this one on have been queried.
   std::vector<clustermap::PgInterval> intervals;
+  bool has_missed_epoch = false;
   for (Epoch step = get_started_epoch() > 0 ? searched_epoch : 16;;) {
     const Epoch first_epoch = std::max(get_started_epoch(), searched_epoch - std::min(step, searched_epoch - 1));
     try {
       intervals = pg_.client.fetch_past_intervals(pg_.id, first_epoch, last_epoch);
     } catch (const clustermap::ClientError& error) {
-      if (error.get_code() != "not_found" || (intervals.empty() && first_epoch >= last_epoch)) throw;
+      if (error.get_code() != "not_found") throw;
+      if (!std::exchange(has_missed_epoch, true) && try_skip_past_intervals()) break;
       if (first_epoch + 1 >= searched_epoch) {
-        query_all_daemons(searched_epoch);
+        // The current interval is known even if its first epoch is trimmed.
+        query_all_daemons(std::min(searched_epoch, last_epoch));
         break;
       }
       step = std::min((searched_epoch - first_epoch) / 2, 2 * (last_epoch + 1 - searched_epoch) + 16);
@@ -138,6 +141,27 @@ std::vector<clustermap::PgInterval> Peering::query_past_intervals() {
   return intervals;
 }
 
+// The search for the oldest retained epoch downloads the later ones many times. Returns true if it is unnecessary,
+// because the answers of all daemons suffice even if every earlier interval counts as unknown.
+bool Peering::try_skip_past_intervals() try {
+  query_all_daemons(pg_.map.get_epoch());
+  return copies_.at(find_newest_copy()).started_epoch > 0;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+// Returns the map of `first_epoch`, or a later one if that has been trimmed meanwhile, at most that of the interval.
+ClusterMap Peering::fetch_retained_map(Epoch first_epoch) const {
+  for (Epoch offset = 0; first_epoch + offset < pg_.map.get_epoch(); offset = 2 * offset + 1) {
+    try {
+      return pg_.client.fetch_past_map(first_epoch + offset, pg_.map);
+    } catch (const clustermap::ClientError& error) {
+      if (error.get_code() != "not_found") throw;
+    }
+  }
+  return pg_.map;
+}
+
 // After a restore, the operator creates each lost pool again under its id, while the flag pause is set.
 void Peering::query_lost_pool(Epoch creation_epoch) {
   const Epoch started_epoch = copies_.at(find_newest_copy()).started_epoch;
@@ -146,8 +170,9 @@ void Peering::query_lost_pool(Epoch creation_epoch) {
     query_all_daemons(creation_epoch);
 }
 
-// The intervals before `first_known_epoch` are trimmed, or a restore has lost them. Each that served had min_size
-// acting daemons, so one of them has answered if fewer than that are missing in the whole cluster.
+// The intervals before `first_known_epoch` are trimmed, or a restore has lost them. Each that served had the
+// min_size of its time as acting daemons, so one of them has answered if fewer than that are missing, removed ones
+// included.
 void Peering::query_all_daemons(Epoch first_known_epoch) {
   const ClusterMap map = pg_.client.get_map();
   // A restored map may lack daemons and settings until the operator has repeated the lost changes.
@@ -161,8 +186,12 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
   // Without any object, nothing shows that the PG has served before the last unknown epoch.
   const bool is_empty = std::ranges::all_of(copies_, [](const auto& entry) { return entry.second.manifest.empty(); });
   const Epoch first_epoch = started_epoch == 0 && is_empty ? first_known_epoch - 1 : started_epoch;
-  const ClusterMap first_map = pg_.client.fetch_past_map(first_known_epoch, map);
-  std::vector<DaemonId> missing_ids;
+  const ClusterMap first_map = fetch_retained_map(first_known_epoch);
+  first_known_epoch = first_map.get_epoch();
+  // Without a complete copy, nothing shows since when the PG may have served, or how many of its disks were replaced.
+  const uint32_t min_size = started_epoch == 0 ? 1 : find_lowest_min_size(first_epoch, first_map);
+  // A removed daemon counts as lost, as in check_interval().
+  std::set<DaemonId> missing_ids = list_removed_daemons(first_epoch, first_map, map);
   bool are_all_lost = true;
   for (const DaemonId id : list_ids(ids)) {
     const clustermap::DaemonDetails daemon = map.find_daemon_details(id).value();
@@ -178,26 +207,57 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
       if (is_new || (!was_absent && copy->second.created_epoch <= first_epoch)) continue;
       are_all_lost &= daemon.lost_epoch > first_epoch;
     }
-    missing_ids.push_back(id);
+    missing_ids.insert(id);
   }
   // As in check_interval(), for an interval of the missing daemons and one whose disk may be a snapshot.
   const auto has_restarted = [&](const auto& entry) {
     return entry.second.first_boot_epoch > std::max(first_epoch, entry.second.created_epoch) &&
-           std::ranges::count(missing_ids, entry.first) == 0;
+           !missing_ids.contains(entry.first);
   };
   const auto is_expected = [&](DaemonId id) {
-    return is_answer_expected(map, id, map.find_daemon_details(id).value().up_from_epoch);
+    const auto daemon = map.find_daemon_details(id);
+    return daemon && is_answer_expected(map, id, daemon->up_from_epoch);
   };
-  if (missing_ids.size() + 1 == pg_.pool.min_size && std::ranges::any_of(copies_, has_restarted) &&
+  if (missing_ids.size() + 1 == min_size && std::ranges::any_of(copies_, has_restarted) &&
       std::ranges::any_of(missing_ids, is_expected)) {
     throw std::runtime_error("it needs one of the daemons " + Json(missing_ids).dump() +
                              ", which may have served with a restarted one before epoch " +
                              std::to_string(first_known_epoch) + ", until they are down and out");
   }
-  if (missing_ids.size() < pg_.pool.min_size || are_all_lost) return;
-  throw std::runtime_error("it needs all but " + std::to_string(pg_.pool.min_size - 1) + " of the daemons " +
+  if (missing_ids.size() < min_size || are_all_lost) return;
+  throw std::runtime_error("it needs all but " + std::to_string(min_size - 1) + " of the daemons " +
                            Json(missing_ids).dump() + ", which may have served before epoch " +
                            std::to_string(first_known_epoch));
+}
+
+// Returns the fewest daemons that may have served from `first_epoch` until `first_known_map`. That is 1 unless a
+// process has received those epochs, because min_size may have been lowered and raised again.
+uint32_t Peering::find_lowest_min_size(Epoch first_epoch, const ClusterMap& first_known_map) const {
+  uint32_t min_size = pg_.pool.min_size;
+  bool is_history_known = false;
+  for (const auto& [id, copy] : copies_) {
+    min_size = std::min(min_size, copy.map_history.find_lowest_min_size(pg_.id.pool_id, first_epoch));
+    // An epoch before the boot may be from the cache.
+    is_history_known |=
+        copy.first_boot_epoch <= first_epoch && copy.map_history.has_received_epochs(first_epoch, first_known_map);
+  }
+  return is_history_known ? min_size : 1;
+}
+
+// Returns the daemons that were removed after `first_epoch`, except those that answer with the disk from before.
+std::set<DaemonId> Peering::list_removed_daemons(Epoch first_epoch, const ClusterMap& first_known_map,
+                                                 const ClusterMap& map) const {
+  std::set<DaemonId> ids;
+  for (const clustermap::DaemonInfo& daemon : first_known_map.list_daemons()) {
+    if (daemon.up_from_epoch > 0 && !map.find_daemon_details(daemon.id)) ids.insert(daemon.id);
+  }
+  for (const CopyInfo& copy : std::views::values(copies_)) {
+    for (const auto& [id, removal_epoch] : copy.map_history.removal_epochs) {
+      const bool has_same_disk = copies_.contains(id) && copies_.at(id).created_epoch < removal_epoch;
+      if (removal_epoch > first_epoch && !has_same_disk) ids.insert(id);
+    }
+  }
+  return ids;
 }
 
 // Whether daemon `id` has not answered, is up or in, and was not marked lost after `epoch`.
@@ -291,7 +351,8 @@ void Peering::wait_for_alive_confirmation() const {
   while (map.find_daemon_details(*pg_.mapping.primary).value().alive_through_epoch < pg_.map.get_epoch()) {
     map = pg_.client.wait_for_epoch(map.get_epoch() + 1, 5 * kCallTimeout);
   }
-  const auto intervals = pg_.client.fetch_past_intervals(pg_.id, pg_.map.get_epoch(), map.get_epoch());
+  // The first epoch of the interval may be trimmed by now.
+  const auto intervals = pg_.client.fetch_past_intervals(pg_.id, last_epoch_, map.get_epoch());
   if (intervals.size() > 1) throw std::runtime_error("its interval has ended");
 }
 

@@ -13,9 +13,10 @@ std::vector<std::string> list_differences(const Manifest& left, const Manifest& 
 // One attempt. Each function throws, with the reason, if the PG cannot become active yet.
 class Peering {
  public:
+  // The interval lasts at least through `last_epoch`.
   // `on_peered` takes the daemons with a complete copy, once no earlier interval can serve.
-  Peering(PgConnection& pg, std::function<void(std::vector<DaemonId>)> on_peered)
-      : pg_(pg), on_peered_(std::move(on_peered)) {}
+  Peering(PgConnection& pg, Epoch last_epoch, std::function<void(std::vector<DaemonId>)> on_peered)
+      : pg_(pg), last_epoch_(last_epoch), on_peered_(std::move(on_peered)) {}
 
   // Returns the daemons outside the acting set that have objects of the PG.
   std::set<DaemonId> activate_pg();
@@ -26,7 +27,12 @@ class Peering {
   Json push_all_but_last_changes(DaemonId target_id);
   std::vector<clustermap::PgInterval> query_past_intervals();
   void query_lost_pool(Epoch creation_epoch);
+  bool try_skip_past_intervals();
+  ClusterMap fetch_retained_map(Epoch first_epoch) const;
   void query_all_daemons(Epoch first_known_epoch);
+  uint32_t find_lowest_min_size(Epoch first_epoch, const ClusterMap& first_known_map) const;
+  std::set<DaemonId> list_removed_daemons(Epoch first_epoch, const ClusterMap& first_known_map,
+                                          const ClusterMap& map) const;
   bool is_answer_expected(const ClusterMap& map, DaemonId id, Epoch epoch) const;
   void check_interval(const clustermap::PgInterval& interval) const;
   std::vector<std::string> list_outdated_objects(DaemonId id) const;
@@ -36,6 +42,7 @@ class Peering {
   void wait_for_alive_confirmation() const;
 
   PgConnection& pg_;
+  const Epoch last_epoch_;
   std::function<void(std::vector<DaemonId>)> on_peered_;
   std::set<DaemonId> queried_ids_;
   std::map<DaemonId, CopyInfo> copies_;  // Of the daemons that have answered.

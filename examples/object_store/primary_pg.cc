@@ -23,7 +23,8 @@ void PrimaryPg::run_interval() {
     const std::lock_guard lock(mutex_);
     peered_ids_ = std::move(ids);
   };
-  if (!retry_step("peering", kRetryDelay, [&] { stray_ids = Peering(pg_, record_copies).activate_pg(); })) return;
+  if (!retry_step("peering", kRetryDelay, [&] { stray_ids = Peering(pg_, last_epoch_, record_copies).activate_pg(); }))
+    return;
   if (!retry_step("lease", kRetryDelay, [this] { renew_lease(); })) return;
   const std::jthread lease_thread([this] {
     while (sleep_unless_stopped(kLeaseDuration / 4)) retry_step("lease", kRetryDelay, [this] { renew_lease(); });

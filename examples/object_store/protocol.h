@@ -6,6 +6,7 @@
 #include <ctime>
 #include <map>
 
+#include "map_history.h"
 #include "network.h"
 
 // The messages of the store. Each request is a JSON object whose "type" is a name below.
@@ -63,6 +64,7 @@ struct CopyInfo {
   std::vector<std::pair<Epoch, Epoch>> absences;
   std::string instance_id;     // The process that answers.
   Epoch first_boot_epoch = 0;  // Of that process, which has had its copies in memory since.
+  MapHistory map_history;      // Of that process.
   // The read lease that the daemon has granted last, and the process that holds it. After a restart that is unknown.
   int64_t lease_holder_id = -1;
   std::string lease_holder_instance_id;
@@ -84,7 +86,8 @@ struct CopyInfo {
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_epoch, absences, instance_id,
-                                   first_boot_epoch, lease_holder_id, lease_holder_instance_id, lease_remaining_ms)
+                                   first_boot_epoch, map_history, lease_holder_id, lease_holder_instance_id,
+                                   lease_remaining_ms)
 
 // A daemon's request names the process that it is for in "receiver_instance_id", because another one may have its
 // address. From a primary to a daemon with a copy, with "sender_id", "pool_id", "pg", "pg_count" and "ballot":

@@ -1,0 +1,50 @@
+#include "map_history.h"
+
+#include <algorithm>
+
+namespace object_store {
+namespace {
+
+constexpr size_t kMaxEpochRangeCount = 16;
+
+}  // namespace
+
+void MapHistory::record_update(const clustermap::EpochUpdate& update) {
+  const Epoch epoch = update.map.get_epoch();
+  const Epoch previous_epoch = update.previous_map.get_epoch();
+  if (update.has_gap || epoch_ranges.empty()) epoch_ranges.emplace_back(epoch, epoch);
+  if (epoch_ranges.size() > kMaxEpochRangeCount) epoch_ranges.erase(epoch_ranges.begin());
+  epoch_ranges.back().second = epoch;
+
+  if (previous_epoch > 0) {
+    // A value may have applied until the end of a gap.
+    for (const auto& pool : update.previous_map.list_pools()) min_size_epochs[pool.id][pool.min_size] = epoch - 1;
+    if (update.has_gap || !update.changed_daemon_ids.empty()) {
+      for (const clustermap::DaemonInfo& daemon : update.previous_map.list_daemons()) {
+        if (daemon.up_from_epoch > 0 && !update.map.find_daemon_details(daemon.id)) removal_epochs[daemon.id] = epoch;
+      }
+    }
+  }
+  for (const auto& pool : update.map.list_pools()) min_size_epochs[pool.id][pool.min_size] = epoch;
+}
+
+bool MapHistory::has_received_epochs(Epoch first_epoch, const clustermap::ClusterMap& first_known_map) const {
+  const Epoch first_known_epoch = first_known_map.get_epoch();
+  const auto range = std::ranges::find_if(epoch_ranges, [first_epoch](const auto& other) {
+    return other.first <= first_epoch && first_epoch <= other.second;
+  });
+  if (range == epoch_ranges.end()) return false;
+  if (range->second >= first_known_epoch) return true;
+  // A restore sets the flag pause.
+  return first_known_map.has_flag("pause") && range + 1 != epoch_ranges.end() && range[1].first >= first_known_epoch;
+}
+
+uint32_t MapHistory::find_lowest_min_size(clustermap::PoolId pool_id, Epoch first_epoch) const {
+  if (!min_size_epochs.contains(pool_id)) return UINT32_MAX;
+  for (const auto& [min_size, last_epoch] : min_size_epochs.at(pool_id)) {
+    if (last_epoch >= first_epoch) return min_size;
+  }
+  return UINT32_MAX;
+}
+
+}  // namespace object_store
