@@ -16,8 +16,10 @@ After a failed line, its success also ends the earlier import, because a generat
 expect all of it. `--request-id` separates such files. Release 0.4 logs no batches, so one common batch still selects its id.
 
 **Cost.** The file is hashed once more for each log of its path. A file in which an applied line was edited is a new import, and
-repeats every batch instead of that one. While an id of 0.4 is abandoned, each import from its path makes the reads of a resumption.
+repeats every batch instead of that one, [unless that is refused](edited-import-restored-a-client.md). While an id of 0.4 is abandoned, each import from its path makes the reads of a resumption.
 
 **Tests.** The tests of `test_import_resumption.py` from `test_interrupted_import_resumes_after_a_file_that_has_all_its_applied_batches`
 to `test_unrelated_import_keeps_the_id_that_release_0_4_has_stored`. `test_rerun_searches_the_audit_trail_from_the_logged_index`
 used a rejection as an unresolved request, and now removes the logged failure first.
+
+An independent model repeated a killed import with edited and appended lines, CRLF and another batch size, and found that regression.

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import itertools
 import json
+import os
 import re
 
 import pytest
@@ -22,6 +23,7 @@ from test_undo_exactness import apply_alone
 
 # Fails without `force`.
 UNSAFE_COMMAND = {"type": "blocklist.add", "address": "10.0.0.0/8"}
+PUBLIC_KEY = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="
 
 
 @pytest.fixture(scope="module")
@@ -423,6 +425,28 @@ def test_file_that_shares_one_batch_with_an_abandoned_import_is_applied_complete
     commands[1 - common_index]["value"] = "other"
     assert ctl.get_json(f"import {write_commands(tmp_path, commands)} --batch-size 1")["resumed_count"] == 0
     assert list_values(ctl, prefix) == [command["value"] for command in commands]
+
+
+@pytest.mark.parametrize("choice", ["resume", "new_id", "delete_link"])
+def test_edit_of_an_applied_line_grants_a_revoked_client_only_on_request(ctl, tmp_path, prefix, choice):
+    name = f"edited-{choice}"
+    grant = {"type": "client.grant", "name": name, "public_keys": [PUBLIC_KEY], "pools": {}}
+    commands = [grant, *make_attributes(prefix, 1)]
+    command = f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 1"
+    ctl.run_command(command, 4)
+    ctl.cluster.apply_command({"type": "client.revoke", "name": name})
+    write_commands(tmp_path, [grant, *make_attributes(prefix, 1, "edited")])
+    message = ctl.run_command(command, 2).stderr
+    ctl.run_command(f"client show {name}", 7)
+    assert list_values(ctl, prefix) == ["imported"]
+    import_id, link_path = re.search(r"--request-id (\S+) .* delete (\S+)", message).groups()
+    if choice == "delete_link":
+        os.remove(link_path)
+    else:
+        command += f" --request-id {import_id if choice == 'resume' else prefix}"
+    ctl.run_command(command, 11 if choice == "resume" else 0)
+    ctl.run_command(f"client show {name}", 7 if choice == "resume" else 0)
+    assert list_values(ctl, prefix) == ["edited"]
 
 
 def test_file_that_begins_like_a_running_import_is_applied_completely(ctl, tmp_path, prefix, monkeypatch):

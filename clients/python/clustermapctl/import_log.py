@@ -12,8 +12,12 @@ from typing import Any, NamedTuple
 
 from clustermap.transport import encode_body, generate_request_id
 from clustermapctl import output
+from clustermapctl.command_files import flatten_commands
 from clustermapctl.import_batches import Batch
-from clustermapctl.operation import Invocation
+from clustermapctl.operation import Invocation, UsageError
+
+# A repeated command of these kinds can restore a removed credential or pool, or lift a later fence.
+_UNREPEATABLE_KINDS = {"agent", "blocklist", "client", "daemon", "pool", "relay", "token"}
 
 
 def _compute_digest(values: list[Any]) -> str:
@@ -74,6 +78,15 @@ class ImportLog:
     def has_progress(self) -> bool:
         """True if a batch is applied and not completed."""
         return not self._read_batches().keys().isdisjoint(dict(self._read_applications()))
+
+    def has_unrepeatable_batch(self) -> bool:
+        """True if this file has an applied, uncompleted batch with a command of `_UNREPEATABLE_KINDS`."""
+        return any(
+            command["type"].partition(".")[0] in _UNREPEATABLE_KINDS
+            for prefix, batch in self._read_batches().items()
+            if batch.is_in_file and prefix in self.indexes_by_prefix
+            for command in flatten_commands(self._commands[index] for index in batch.command_range)
+        )
 
     def is_unused(self) -> bool:
         """True if it has no batch that a new import with its id could take for one of its own."""
@@ -160,6 +173,14 @@ def _select_link(
         # A running import has not failed, so another file is not its correction.
         if logs_by_link[link].try_lock(open_files) or logs_by_link[link].has_same_file():
             return link
+    # An edited file must skip the common batches, an unrelated one must apply them, and the two are indistinguishable.
+    for link, log in logs_by_link.items():
+        if log.has_unrepeatable_batch() and log.try_lock(open_files):
+            raise UsageError(
+                "the file has some, but not all, of the batches that a stopped import from this path has applied; "
+                f"pass --request-id {log.import_id} to skip the unchanged batches; to apply the whole file, pass a "
+                f"new --request-id or delete {link}"
+            )
     # The first batch may have been corrected, and release 0.4 has no log.
     for link, log in logs_by_link.items():
         with contextlib.ExitStack() as lock:
