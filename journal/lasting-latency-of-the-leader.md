@@ -21,3 +21,6 @@ clocks can be fresh above that round trip. In both releases, a client was fresh 
 never at 4 s, and always received the epochs.
 
 **Tests.** `LastingLatency` and `ShortPeriodsOfLatencyCauseNoElection` in `leader_monitor_test.cc`.
+
+An independent model tried slow and saturated links, three sites, a bare majority, stalled disks, paused processes and members of 0.4,
+and found [one regression](slow-followers-deposed-the-leader.md).

@@ -68,7 +68,7 @@ void LeaderMonitor::poll_progress(bool has_leader) {
   pre_vote_.reset();
 }
 
-// Each round has a new nonce, so only a member with a round trip below kPreVoteInterval to a majority wins.
+// Each round has a new nonce, so `pre_vote_time_` bounds the round trip of its replies.
 void LeaderMonitor::send_pre_vote() {
   if (context_.now - pre_vote_time_ < kPreVoteInterval) return;
   pre_vote_time_ = context_.now;

@@ -18,7 +18,10 @@ class LeaderMonitor {
   // Call regularly in every role. `has_leader`: this member is a follower in contact with its leader.
   void poll_progress(bool has_leader);
   bool is_leader_overdue() const { return is_overdue_ && ballot_ == context_.acceptor.get_promised_ballot(); }
-  bool has_won_pre_vote() const { return pre_vote_ && pre_vote_->has_succeeded(); }
+  // A candidate with a round trip above the election timeout would depose the leader and then fail.
+  bool has_won_pre_vote() const {
+    return pre_vote_ && context_.is_recent(pre_vote_time_) && pre_vote_->has_succeeded();
+  }
 
  private:
   void measure_sync_duration();

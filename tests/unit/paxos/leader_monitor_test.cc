@@ -138,6 +138,25 @@ TEST_P(LastingLatency, OfAllMembersCausesNoElection) {
             0);
 }
 
+// A candidate would depose the leader and then fail, because its round trip exceeds the election timeout.
+TEST_F(OverdueLeader, FollowersWithTooSlowLinksForAnElectionKeepTheLeader) {
+  const Ballot ballot = get_core(1).get_ballot();
+  partition_network({});
+  std::multimap<Duration, Packet> packets_by_due_time;
+  run_load(60s, [&] {
+    for (Packet& packet : std::exchange(withheld_packets, {})) {
+      const Duration max_latency = packet.sender_id == 1 || packet.receiver_id == 1 ? 700ms : 200ms;
+      packets_by_due_time.emplace(now + std::min<Duration>(now / 10, max_latency), std::move(packet));
+    }
+    while (!packets_by_due_time.empty() && packets_by_due_time.begin()->first <= now) {
+      const Packet packet = std::move(packets_by_due_time.extract(packets_by_due_time.begin()).mapped());
+      get_core(packet.receiver_id).handle_message(packet.sender_id, packet.message);
+    }
+  });
+  EXPECT_EQ(get_core(3).get_ballot(), ballot);
+  EXPECT_GT(members[3].chosen_payloads.size(), 550);
+}
+
 TEST_F(OverdueLeader, ShortPeriodsOfLatencyCauseNoElection) {
   is_delivered = [](const Packet& packet) { return packet.sender_id != 1; };
   EXPECT_EQ(run_load(120s, [&] { deliver_with_latency(now % 10s / 4); }), 0);
