@@ -12,3 +12,5 @@ copies. One that stays silent is not judged, as before: a refusal would need `--
 **Cost.** 6 s once per command if such a daemon is silent.
 
 **Test.** `tests/integration/test_capacity_after_failover.py`. Without the fix, its drain is not rejected.
+
+An independent model reran the drain 0.2 s after a leader change on real members, and it was rejected.

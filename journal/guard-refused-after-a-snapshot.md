@@ -11,3 +11,5 @@ and failure reports do not use the history. After a reconnection the leader alre
 **Fix.** For 6 s after a snapshot, a command that lacks a report asks again, as under a new leader. No other cost.
 
 **Test.** `SkippedEpochsTest` in `status_monitor_test.cc`.
+
+An independent model got the right verdicts on a safe and an unsafe command just after killing the controller, but provoked no skip by lag.

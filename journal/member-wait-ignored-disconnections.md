@@ -12,3 +12,5 @@ subscribers could have reconnected.
 **Cost.** Up to 4 s more after subscribers exit.
 
 **Test.** `test_clustermapctl_failover.py`: `test_member_wait_continues_after_subscribers_have_disconnected`.
+
+An independent model ran it after a member's restart, without subscribers, and it took as long as before.

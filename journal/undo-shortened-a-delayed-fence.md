@@ -17,3 +17,5 @@ with that delay too.
 module would have to report the end of each fence that it removes, which was not tried. `test_fence_ttl.py` has the expected failure.
 
 **Test.** `test_fence_ttl.py`: `test_undo_of_the_removal_of_a_delayed_fence_restores_its_ttl`.
+
+An independent model undid removals and extensions of ordinary fences across a leader change, and each expiry was within 1 s.
