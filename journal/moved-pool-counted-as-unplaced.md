@@ -15,7 +15,12 @@ under the earlier module. Without reports, an erasure of a daemon that the pool 
 A flag that the controller sets at a pool's first report was not built: it needs reports, and is set late. A flag for any
 change of class would let a corrected typing error in an empty pool block every erasure.
 
-**Cost.** Two new fields, which earlier releases ignore. A change of class from before the finalization is not recorded.
+A model that did not write this fix changed the class of a pool, or of its daemons, 20 times with `force`. The first class was
+dropped from the list, and an unforced `daemon.remove` of every copy applied again. A full list now matches every class
+(`test_class_that_is_dropped_from_the_former_classes_still_blocks_an_erasure`, which fails without that).
+
+**Cost.** A pool or a daemon with 16 former classes can make an empty pool block erasures.
+Two new fields, which earlier releases ignore. A change of class from before the finalization is not recorded.
 
 **Tests.** `test_pool_that_has_left_its_daemons_blocks_their_erasure` and `test_corrected_class_of_a_new_pool_blocks_nothing`
 in `test_guard_copies.py`.

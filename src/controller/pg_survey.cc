@@ -53,7 +53,6 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     has_peering_daemon_ |= daemon->serves_by_peering();
     has_failed_daemon_ |= has_failed(daemon->id());
     if (!map::may_hold_data(*daemon)) return true;
-    used_classes.insert("");
     for (const std::string_view name : map::list_data_classes(*daemon)) used_classes.insert(name);
     return true;
   });
@@ -68,8 +67,7 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     if (record != nullptr && key == map::make_pool_key(record->id())) {
       Pool& pool = pools_[record->id()] = std::move(previous_pools[record->id()]);
       pool.record = record;
-      pool.is_unused =
-          std::ranges::none_of(map::list_data_classes(*record), [&](auto name) { return used_classes.contains(name); });
+      pool.is_unused = !map::may_use_classes(*record, used_classes);
     }
     return true;
   });

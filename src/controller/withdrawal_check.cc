@@ -249,10 +249,7 @@ class WithdrawalCheck {
       if (daemon == nullptr || pool.device_class() == nullptr ||
           map::to_view(pool.device_class()) == map::to_view(daemon->device_class()))
         return false;
-      const std::vector<std::string_view> names = map::list_data_classes(*daemon);
-      return std::ranges::any_of(map::list_data_classes(pool), [&](std::string_view name) {
-        return name.empty() || std::ranges::count(names, name) > 0;
-      });
+      return map::may_use_classes(pool, map::list_data_classes(*daemon));
     });
   }
 

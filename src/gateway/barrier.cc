@@ -72,9 +72,7 @@ pb::ControllerQuery::Peering Barrier::make_peering_query(const RecordReader& rec
   for (const DaemonId id : confirmed_pending_ids_) query.add_confirmed_ids(id);
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
-    if (pool != nullptr &&
-        std::ranges::any_of(map::list_data_classes(*pool), [&](auto name) { return device_classes.contains(name); }))
-      query.add_pool_ids(pool->id());
+    if (pool != nullptr && map::may_use_classes(*pool, device_classes)) query.add_pool_ids(pool->id());
     return true;
   });
   return query;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "map/keys.h"
@@ -14,17 +15,30 @@ inline bool may_hold_data(const fb::Daemon& daemon) {
          (!daemon.is_empty() || daemon.fullness() != fb::Fullness::Unreported);
 }
 
+inline constexpr size_t kMaxFormerClassCount = 16;
+// Stands for the classes that a full `former_classes` may have dropped. It is not a valid name.
+inline constexpr std::string_view kAnyClass = "*";
+
 // Returns the device class of a daemon or a pool, and its former ones. A change of the class moves no data by itself.
 std::vector<std::string_view> list_data_classes(const auto& record) {
   std::vector<std::string_view> names{to_view(record.device_class())};
   if (record.former_classes() == nullptr) return names;
   for (const flatbuffers::String* name : *record.former_classes()) names.push_back(to_view(name));
+  if (record.former_classes()->size() >= kMaxFormerClassCount) names.push_back(kAnyClass);
   return names;
+}
+
+// Whether `pool` may have data on one of the daemons whose list_data_classes() together are `daemon_classes`.
+bool may_use_classes(const fb::Pool& pool, const auto& daemon_classes) {
+  const auto has_class = [&](std::string_view name) { return std::ranges::count(daemon_classes, name) > 0; };
+  if (daemon_classes.empty()) return false;
+  return has_class(kAnyClass) || std::ranges::any_of(list_data_classes(pool), [&](std::string_view name) {
+           return name.empty() || name == kAnyClass || has_class(name);
+         });
 }
 
 // Call it on an fb::DaemonT or an fb::PoolT after its `device_class` was set.
 void record_former_class(auto& record, const std::string& previous_class) {
-  constexpr size_t kMaxFormerClassCount = 16;
   if (previous_class == record.device_class) return;
   std::erase(record.former_classes, record.device_class);
   if (record.former_classes.size() == kMaxFormerClassCount) record.former_classes.erase(record.former_classes.begin());

@@ -65,6 +65,22 @@ def test_pool_that_has_left_its_daemons_blocks_their_erasure(fleet, moved_record
     assert (usage["unreported_pg_count"], usage["unplaced_pg_count"]) == (1, 0)
 
 
+@pytest.mark.parametrize("moved_record", ["pool", "daemon"])
+def test_class_that_is_dropped_from_the_former_classes_still_blocks_an_erasure(fleet, moved_record):
+    fleet.cluster.apply_command({"type": "pool.delete", "name": "a", "confirm": "a"})
+    set_classes(fleet, range(3), "hdd")
+    fleet.cluster.apply_command({"type": "pool.create", "name": "b", "pg_count": 1, "size": 3, "device_class": "hdd"})
+    for device_class in (f"class{index}" for index in range(17)):
+        if moved_record == "pool":
+            command = {"type": "pool.update", "name": "b", "device_class": device_class, "force": True}
+            fleet.cluster.apply_command(command)
+        else:
+            set_classes(fleet, range(3), device_class)
+    assert send_batch(fleet.leader, "replace", range(3)) == "unsafe_change"
+    usage = get_usage(fleet)
+    assert (usage["unreported_pg_count"], usage["unplaced_pg_count"]) == (1, 0)
+
+
 def test_corrected_class_of_a_new_pool_blocks_nothing(fleet):
     fleet.cluster.apply_command({"type": "pool.create", "name": "b", "pg_count": 8, "size": 3, "device_class": "nvem"})
     fleet.cluster.apply_command({"type": "pool.update", "name": "b", "device_class": "nvme", "force": True})
