@@ -11,3 +11,10 @@ the prompt.
 **Cost.** A storage system without status reports needs `--force` to undo `pool.create`.
 
 **Test.** `test_undo_exactness.py::test_pool_without_status_reports_is_kept`.
+
+**A report from before the writes.** A model that did not write this fix wrote to a pool of the example store, revoked the
+client and ran `undo` at once. The last report, up to 5 s old, showed an empty pool, so the unforced `undo` deleted the confirmed
+objects. Release 0.4 does the same. If the audit trail has a grant for the pool, `undo` now waits until every earlier report has
+expired, which takes 15 s, and fails as soon as one shows data. A grant during the wait starts it again. Refusing every pool that
+has had a grant was rejected, because `--force` disables all guards. A dry run does not wait. A writer that needs no grant, such
+as a daemon, can still be missed. `test_undo_recent_writes.py::test_pool_is_kept_if_its_next_report_shows_data` fails without the wait.

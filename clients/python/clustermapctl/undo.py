@@ -22,6 +22,8 @@ _CONTROLLER_PRINCIPALS = ("@controller", "@peering")
 # These depend on the time of the run, on its options, or on the current names of the pools.
 _VARIABLE_FIELDS = ("ttl_seconds", "if_not_removed_after", "force", "pool", "pools")
 _CONFLICT_TIMEOUT_S = 30
+_REPORT_LIFETIME_S = 15
+_REPORT_POLL_INTERVAL_S = 0.5
 
 
 def _make_rejection(code: str, message: str) -> RejectedError:
@@ -46,6 +48,35 @@ def _check_pools_empty(client: Client, commands: list[Any]) -> None:
             contents = f"holds {pool['used_bytes']} bytes" if pool["used_bytes"] else "is not reported empty"
             message = f"undo would delete pool {pool['name']}, which {contents}; pass --force to proceed"
             raise _make_rejection("unsafe_change", message)
+
+
+def _may_grant_pools(client: Client, result: Any, names: set[str]) -> bool:
+    if result["status"] != "applied" or result["principal"] in _CONTROLLER_PRINCIPALS:
+        return False
+    if (commands := parse_visible_commands(result)) is None:
+        return any(name.startswith("client ") for name in _list_written_names(client, result["epoch"]))
+    return any(command["type"] == "client.grant" and names & command["pools"].keys() for command in commands)
+
+
+def _wait_for_later_reports(client: Client, log_index: int, commands: list[Any]) -> None:
+    """Outlasts the status reports that may precede a write to one of the pools that `commands` delete."""
+    names = {command["name"] for command in commands if command["type"] == "pool.delete"}
+    if not names or not _has_booted_daemon(client):
+        return
+    while True:
+        results = epochs.iterate_results(client, log_index + 1)
+        if not (indexes := [result["log_index"] for result in results if _may_grant_pools(client, result, names)]):
+            return
+        log_index = indexes[-1]
+        _check_pools_empty(client, commands)
+        for name in names & _read_pool_ids(client).keys():
+            if client.read_json("/v1/clients", {"pool": name, "limit": 1, "consistency": "linearizable"})["items"]:
+                raise _make_rejection("unsafe_change", f"clients have grants for pool {name}; pass --force to proceed")
+        output.print_diagnostic(f"waiting {_REPORT_LIFETIME_S} s for status reports that follow the pool's last grant")
+        deadline = time.monotonic() + _REPORT_LIFETIME_S
+        while time.monotonic() < deadline:
+            time.sleep(_REPORT_POLL_INTERVAL_S)
+            _check_pools_empty(client, commands)
 
 
 def _make_conflict(log_index: int, names: set[str]) -> RejectedError:
@@ -207,9 +238,13 @@ def undo_command(invocation: Invocation) -> Any:
         writes.confirm_action(invocation, f"undo {options.log_index} sends {description}")
         options.yes = True
     # After the confirmation, which can take any time.
-    deadline = time.monotonic() + _CONFLICT_TIMEOUT_S
+    deadline = None
     while True:
         try:
+            if deadline is None:
+                if not (options.force or options.dry_run):
+                    _wait_for_later_reports(invocation.client, options.log_index, plan.commands)
+                deadline = time.monotonic() + _CONFLICT_TIMEOUT_S
             if time.monotonic() >= deadline:
                 message = f"other commands conflicted for {_CONFLICT_TIMEOUT_S} s; repeat it after `upgrade finalize`"
                 raise _make_rejection("version_mismatch", message)
