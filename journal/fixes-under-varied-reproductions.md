@@ -52,9 +52,10 @@ Two variations lost data, and both are fixed: [17 changes of a device class](mov
 | [Log pipe](blocked-log-pipe.md) | The replica is killed instead of the controller | A daemon booted | No |
 | [Deny list](malformed-deny-list-at-reconnection.md) | The file is a directory | Fresh again | Yes |
 | [Slow plan](slow-plan-blocked-planner.md) | Six abandoned requests of three kinds by the same principal | 429 at first, and a plan after 35 s | Not run |
+| [Old stray copy](store-old-copy-blocks-peering.md) | It is on a replica instead of the primary, and its objects have been overwritten | The newer values | Yes |
 | [Large objects](store-large-objects.md) | Drains with six values of 15 MiB, and five of 7 MiB of quotation marks | Finished. 12 MiB of control characters get `too_large` | 15 MiB: yes |
 | [Restore without all members](restore-needed-all-members.md) | Only three of five start, and are killed and restarted | Writes after about 3 s | Not run |
 
-Not reached: [a stalled disk's memory](stalled-disk-exhausted-memory.md) and [an old stray copy](store-old-copy-blocks-peering.md).
+Not reached: [a stalled disk's memory](stalled-disk-exhausted-memory.md).
 The model read the code of the guards, `undo`, `import`, the capacity check and the store's journal. For the other rows it read at
 most the journal file and the script.
