@@ -65,8 +65,8 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
       ballot_(core_->get_ballot()),
       elected_ballot_(ballot_) {
   store_.get_history().set_page_time_limit(options_.settings.page_time_limit);
-  const auto row = database.find_row(store::Table::kState, kMajorityRecordedIndexKey);
-  majority_recorded_index_ = row ? store::decode_number(*row) : store_.get_state().installed_command_index();
+  if (const auto row = database.find_row(store::Table::kState, kMajorityRecordedIndexKey))
+    majority_recorded_index_ = store::decode_number(*row);
 }
 
 std::unique_ptr<paxos::Core> Node::start_core() {

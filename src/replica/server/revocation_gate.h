@@ -11,10 +11,7 @@ namespace clustermap::replica {
 class RevocationGate {
  public:
   RevocationGate(MemberId member_id, Node& node, PeerNetwork& peers, Revocations& revocations)
-      : member_id_(member_id), node_(node), peers_(peers), revocations_(revocations) {
-    // A store that lacks the row must get it before its next result.
-    node.set_majority_recorded_index(node.get_majority_recorded_index());
-  }
+      : member_id_(member_id), node_(node), peers_(peers), revocations_(revocations) {}
 
   // As Node::submit_commands(). The outcome of an applied revocation that no majority records in time is unknown.
   void submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply);
