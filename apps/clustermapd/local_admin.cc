@@ -35,7 +35,7 @@ pb::ReplicaEvent send_local_request(const NodeConfig& config, const pb::ReplicaR
   return reply;
 }
 
-EpochNumber apply_command(const NodeConfig& config, pb::Command command) {
+pb::CommandResult apply_command(const NodeConfig& config, pb::Command command) {
   command.set_principal(std::string(kLocalPrincipal));
   command.set_request_id(generate_random_hex(16));
   pb::ReplicaRequest request;
@@ -46,7 +46,21 @@ EpochNumber apply_command(const NodeConfig& config, pb::Command command) {
   if (answer.has_refused()) throw std::runtime_error("refused: " + answer.refused().message());
   if (answer.has_unknown()) throw std::runtime_error("unknown outcome: " + answer.unknown().message());
   if (answer.result().has_error()) throw std::runtime_error("rejected: " + answer.result().error().message());
-  return answer.result().epoch();
+  return answer.result();
+}
+
+// It is a command of its own, because a repair must apply even if the module fails on the map.
+void rebuild_derived_records(const NodeConfig& config) try {
+  pb::Command command;
+  command.set_kind(pb::Command::REPAIR);
+  command.set_description(R"({"type":"repair.rebuild"})");
+  if (apply_command(config, std::move(command)).kind() == pb::Command::REPAIR)
+    throw std::runtime_error("an upgrade is in progress");
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr,
+             "clustermapd: warning: the repair is applied, but the indexes and totals may be stale ({}); repeat it, or "
+             "finalize the upgrade\n",
+             error.what());
 }
 
 }  // namespace
@@ -86,7 +100,9 @@ EpochNumber repair_records(const NodeConfig& config, const std::vector<std::stri
   command.set_kind(pb::Command::REPAIR);
   command.set_body(write_set.SerializeAsString());
   command.set_description(description.dump());
-  return apply_command(config, std::move(command));
+  const EpochNumber epoch = apply_command(config, std::move(command)).epoch();
+  rebuild_derived_records(config);
+  return epoch;
 }
 
 }  // namespace clustermap::server

@@ -5,6 +5,7 @@
 
 #include "base/encoding.h"
 #include "protocol/command_patterns.h"
+#include "protocol/rebuild_command.h"
 
 namespace clustermap::replica {
 namespace {
@@ -83,6 +84,13 @@ void ActivationGate::drop_redundant_module(pb::Command& command) const {
   if (compute_module_hash(command) != context_.sequencer.get_active_module()) return;
   command.set_kind(pb::Command::CONTINUE_MIGRATION);
   command.clear_body();
+}
+
+void ActivationGate::convert_rebuild_request(pb::Command& command) const {
+  // A preparation would not see the writes.
+  if (!is_rebuild_request(command) || is_closed() || !held_module_hash_.empty() || !can_require_admin_token()) return;
+  command.set_kind(pb::Command::CONTINUE_MIGRATION);
+  command.set_body(std::string(kRebuildBody));
 }
 
 bool ActivationGate::try_hold_activation(const pb::Command& command) {

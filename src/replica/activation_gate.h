@@ -15,6 +15,8 @@ class ActivationGate {
   std::optional<pb::CommandError> check_activation(const pb::Command& command) const;
   // Turns an admitted finalization of the active module into a command that does nothing and is small.
   void drop_redundant_module(pb::Command& command) const;
+  // Turns an admitted request for a rebuild into the command that does it, unless an upgrade is in progress.
+  void convert_rebuild_request(pb::Command& command) const;
   // Starts to prepare an admitted `command` if it is such an activation. It is then held until release_activation().
   bool try_hold_activation(const pb::Command& command);
   // Returns the refusal of the held activation.

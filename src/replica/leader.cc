@@ -361,6 +361,7 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
     *answer.mutable_refused() = *overload;
   } else if (is_exempt) {
     activations_.drop_redundant_module(command);
+    activations_.convert_rebuild_request(command);
     command.clear_fuel_limit();  // A second execution could not be in the same epoch.
     std::unique_ptr<OpenCommand> open = open_command(command, std::move(request_key));
     add_waiter(*open, std::move(waiter));

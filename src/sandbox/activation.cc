@@ -222,6 +222,23 @@ Outcome continue_migration(ModuleCache& modules, const SpeculativeRecords& recor
   return result;
 }
 
+Outcome run_rebuild_command(ModuleCache& modules, const SpeculativeRecords& records, const pb::Invocation& invocation,
+                            WriteCheckRunner* check_runner) {
+  const auto module = modules.load_active_module(records);
+  if (!module) return make_error_result(Outcome::CONFLICT, module.error());
+  if (records.find_record(kMigrationKey) || (*module)->get_record_format() == abi::kFirstRecordFormat) {
+    return make_error_result(Outcome::CONFLICT, {ErrorCode::kFailedPrecondition, "the upgrade is not finalized"});
+  }
+  pb::Migration state;
+  state.set_source_format((*module)->get_record_format());
+  StepRunner runner(records, invocation, check_runner);
+  Migration(state, nullptr, **module).run_steps(runner, SIZE_MAX);
+  if (runner.has_failed()) return runner.take_result();
+  Outcome result = runner.take_result();
+  runner.get_records().copy_changes(*result.mutable_writes());
+  return result;
+}
+
 Result<pb::WriteSet> rebuild_derived_records(const RecordSet& records, const EmbeddedModule& module) {
   ModuleCache modules;
   if (const Status status = modules.add_native_module(module); !status) return status.error();

@@ -16,6 +16,10 @@ pb::InvocationResult activate_module(ModuleCache& modules, const SpeculativeReco
 // Returns the writes of the next steps after those that kMigrationKey records.
 pb::InvocationResult continue_migration(ModuleCache& modules, const SpeculativeRecords& records,
                                         const pb::Invocation& invocation);
+// Returns the writes that make the derived records those of the other records. Runs every step of the active module on
+// a private overlay, so a failure writes nothing.
+pb::InvocationResult run_rebuild_command(ModuleCache& modules, const SpeculativeRecords& records,
+                                         const pb::Invocation& invocation, WriteCheckRunner* check_runner);
 
 // Returns the writes that make the derived records in `records` those of its active module. Runs `module`, which must
 // be at least as new as that one, in this process.

@@ -9,6 +9,7 @@
 #include "map/placement_inputs.h"
 #include "map/record_codec.h"
 #include "module/evidence.h"
+#include "protocol/rebuild_command.h"
 #include "sandbox/activation.h"
 #include "sandbox/budget_check.h"
 #include "sandbox/preparation.h"
@@ -122,6 +123,8 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
         if (invocation.command().preparation_action() >= pb::Command::START) {
           return run_preparation_command(modules_, records, invocation);
         }
+        if (invocation.command().body() == kRebuildBody)
+          return run_rebuild_command(modules_, records, invocation, check_runner);
         return continue_migration(modules_, records, invocation);
       case pb::Command::SET_BUDGET:
         return set_budget(records, invocation.command());

@@ -21,6 +21,7 @@ from test_delayed_notices import count_clean_pgs, delay_notices, make_report_sen
 from test_guard_upgrade import OLD_PROGRAM
 from test_import_resumption import UNSAFE_COMMAND, list_values, make_attributes, overwrite_attributes, write_commands
 from test_missed_restore import check_partial_snapshot_is_discarded, restore_without_last_member
+from test_repair import create_host_daemon, delete_record, list_host_daemon_ids
 from test_restore_restrictions import block_token_file
 from test_restricted_authority import AGENT_PUBLIC_KEY, connect_as_agent, enroll_agent, is_daemon_up, make_session
 from test_snapshot_transfer import send_batch, start_behind_links
@@ -301,6 +302,40 @@ def test_revocation_is_acknowledged_only_after_a_mixed_majority_has_recorded_it(
     status = new_member.send_command({"type": "token.revoke", "name": "leaked"}).status
     check_promise(status != 200, "the revocation is acknowledged, and only one tokens.bin of three has it")
     assert status == 504
+
+
+def test_upgrade_of_a_member_confirms_no_revocation(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    member, failing_member, old_member = cluster.members
+    for upgraded_member in (member, failing_member):
+        replace_program(upgraded_member, "clustermapd")
+    create_token(cluster, "leaked", "admin")
+    for other in (failing_member, old_member):
+        block_token_file(other)
+    wait_for_voters(member)
+    revocation = {"type": "token.revoke", "name": "leaked"}
+    assert member.send_command(revocation, request_id="revocation").status == 504
+    wait_until(lambda: old_member.get("/v1/commands/revocation").status == 200, "the recorded result")
+    replace_program(old_member, "clustermapd")
+    wait_for_voters(member)
+    cluster.kill_nodes([failing_member, old_member])
+    wait_until(lambda: member.get("/v1/flags").json["stale"], "the loss of quorum")
+    assert member.send_command(revocation, request_id="revocation").status == 504
+
+
+def test_rebuild_after_a_repair_waits_for_every_member_to_be_upgraded(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    member, *other_members = cluster.members
+    for daemon_id in (0, 1):
+        create_host_daemon(cluster, daemon_id)
+    replace_program(member, "clustermapd")
+    transfer_leadership(member)
+    assert "an upgrade is in progress" in delete_record(member, "t/daemon/0000000000")
+    for other in other_members:
+        replace_program(other, "clustermapd")
+    wait_until(lambda: delete_record(member, "t/daemon/0000000000") == "", "the rebuild")
+    assert list_host_daemon_ids(cluster) == [1]
+    create_host_daemon(cluster, 2)
 
 
 def test_unconfirmed_revocation_is_in_effect_and_names_the_members(create_cluster):
