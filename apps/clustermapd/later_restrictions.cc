@@ -15,6 +15,9 @@ namespace clustermap::server {
 namespace {
 
 constexpr size_t kMaxListedNames = 10;
+constexpr std::string_view kKeptClientsTitle = "clients that keep their later keys and restrictions";
+constexpr std::string_view kConflictingClientsTitle =
+    "clients that two histories changed differently, and that you must grant again";
 
 // By key.
 using Records = std::map<std::string, std::string>;
@@ -181,6 +184,8 @@ class RestrictionFinder {
       if ((!continues_source_ || !source_.descends_from(state)) && std::ranges::none_of(states, is_successor))
         survivors_.push_back(state);
     }
+    states_ = std::move(states);
+    states_.push_back(source_);
   }
 
   void restrict_tokens() {
@@ -208,12 +213,10 @@ class RestrictionFinder {
           if (is_revoked || !std::ranges::all_of(changes, [&](const Change& other) {
                 return !other.is_concurrent && other.credential.access == newest.credential.access;
               })) {
-            names_[is_revoked ? "clients that stay revoked"
-                              : "clients that two histories changed differently, and that you must grant again"]
-                .push_back(name);
+            names_[is_revoked ? "clients that stay revoked" : kConflictingClientsTitle].push_back(name);
             return add_write(writes_, key, std::nullopt);
           }
-          names_["clients that keep their later keys and restrictions"].push_back(name);
+          names_[kKeptClientsTitle].push_back(name);
           fb::ClientT client = map::unpack_record(*map::find_decoded<fb::Client>(newest.state->records, key));
           client.version = first_index_;
           std::erase_if(client.grants, [&](const fb::Grant& grant) {
@@ -226,6 +229,40 @@ class RestrictionFinder {
             add_write(writes_, feature_key, newest.state->records.find_record(feature_key));
           }
         });
+  }
+
+  // A repetition counts as a change of its field, so it conflicts with another value from a history that lacks it.
+  void revoke_conflicting_clients() {
+    RecordSet result = records_;
+    apply_writes(result, writes_);
+    const auto check_field = [&](const State& state, const auto& command_indexes, const auto& read_field) {
+      for (const auto& repetition : command_indexes) {
+        const auto* client = map::find_decoded<fb::Client>(result, repetition.first);
+        const auto has_result_field = [&](const RecordSet& records) {
+          const auto* other = map::find_decoded<fb::Client>(records, repetition.first);
+          return other != nullptr && read_field(map::unpack_record(*other)) == read_field(map::unpack_record(*client));
+        };
+        const auto has_replaced_field = [&](const State& other) {
+          return had_fence(other, repetition.second) && has_result_field(other.records);
+        };
+        if (client == nullptr || has_result_field(state.records) || std::ranges::any_of(states_, has_replaced_field) ||
+            (had_restored_map_command(repetition.second) && has_result_field(records_)))
+          continue;
+        const std::string name = repetition.first.substr(map::kClientPrefix.size());
+        std::erase(names_[kKeptClientsTitle], name);
+        names_[kConflictingClientsTitle].push_back(name);
+        Writes deletion;
+        add_write(deletion, repetition.first, std::nullopt);
+        apply_writes(result, deletion);
+        writes_.MergeFrom(deletion);
+      }
+    };
+    for (const State& state : states_) {
+      check_field(state, state.repetitions.assignments,
+                  [](const fb::ClientT& client) { return std::pair(client.is_assigned, client.instance_ids); });
+      check_field(state, state.repetitions.public_keys, [](const fb::ClientT& client) { return client.public_keys; });
+    }
+    std::erase_if(names_, [](const auto& entry) { return entry.second.empty(); });
   }
 
   void restrict_agents() {
@@ -278,6 +315,12 @@ class RestrictionFinder {
         if (!had_restored_map_fence(entry.version()) && !is_fence_replaced(key, entry.version()))
           add_entry(key, entry, entry.version());
       });
+    }
+    for (const State& state : states_) {
+      for (const auto& [key, command_index] : state.repetitions.fences) {
+        if (is_repeated_fence_replaced(state, key, command_index)) continue;
+        add_entry(key, *map::find_decoded<fb::BlocklistEntry>(state.records, key), first_index_);
+      }
     }
     for (const RecordSet& records : unrelated_maps) {
       visit_tables<fb::BlocklistEntry>(records, map::kBlocklistPrefix,
@@ -681,6 +724,22 @@ class RestrictionFinder {
     });
   }
 
+  // Whether `records_` descend from the command, or from a restore that read it.
+  bool had_restored_map_command(uint64_t command_index) const {
+    return had_restored_map_fence(command_index) || contains_index(earlier_surviving_ranges_, command_index);
+  }
+
+  // Whether a state that had the repetition `command_index` has lifted or replaced the entry `key` of `state`.
+  bool is_repeated_fence_replaced(const State& state, std::string_view key, uint64_t command_index) const {
+    const auto has_other_entry = [&](const RecordSet& records) {
+      return records.find_record(key) != state.records.find_record(key);
+    };
+    return (had_restored_map_command(command_index) && has_other_entry(records_)) ||
+           std::ranges::any_of(states_, [&](const State& other) {
+             return other.has_published_sections && had_fence(other, command_index) && has_other_entry(other.records);
+           });
+  }
+
   const State source_;
   const RecordSet& records_;
   const uint64_t epoch_;  // Of `records_`.
@@ -691,6 +750,7 @@ class RestrictionFinder {
   std::optional<IndexRanges> earlier_ranges_;  // The commands from which `records_` descend, if all are known.
   bool continues_source_ = true;               // False if the cache is of another history than the source.
   std::vector<State> survivors_;
+  std::vector<State> states_;  // Also the source, and the survivors that have a successor.
   RestoreInputs inputs_;
   Writes writes_;
   Writes start_state_writes_;
@@ -705,6 +765,7 @@ LaterRestrictions find_later_restrictions(const RestoredState& restored, std::sp
   RestrictionFinder finder(restored, survivors, first_index);
   finder.restrict_tokens();
   finder.restrict_clients();
+  finder.revoke_conflicting_clients();
   finder.restrict_agents();
   finder.restrict_daemons(time_ms);
   finder.add_fences(unrelated_maps);

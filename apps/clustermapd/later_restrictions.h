@@ -4,6 +4,7 @@
 #include <span>
 
 #include "lineage.h"
+#include "repeated_restrictions.h"
 
 // What a restore takes from the members that know more than its source: every withdrawal of access, and nothing that
 // moves data.
@@ -16,6 +17,7 @@ struct SurvivingRecords {
   bool has_published_sections = true;
   uint64_t epoch = 0;  // Unless it has only tokens. For the source, the last sealed one.
   std::filesystem::path path{};
+  RepeatedRestrictions repetitions{};
 };
 
 struct RestoredState {

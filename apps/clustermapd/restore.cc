@@ -123,6 +123,8 @@ class RestorePlan {
       members_evidence_.add_members(cache.state.records, nullptr);
       const uint64_t command_index = find_version_range(cache.state.records).second;
       add_observation(cache.state.records, {cache.high_water_mark, command_index}, cache.change_time_ms);
+      if (cache.state.epoch > source_.get_state().epoch() || !is_of_source_history(cache))
+        add_revocations(cache.state.records);
     }
     const EpochState* newest = find_newest_state(caches);
     if (newest == nullptr) return;
@@ -161,6 +163,17 @@ class RestorePlan {
                     *key));
   } catch (const std::system_error& error) {
     print_warning(fmt::format("the restored records are not checked: {}", error.what()));
+  }
+
+  // The other members can get the history only from this one. Call it after make_history().
+  void check_own_key() const {
+    net::TlsContext tls_context(config_.tls, net::TlsContext::Mode::kVerifyPeer);
+    const Status status = tls_context.check_key(net::PeerIdentity(tls_context.get_own_identity()), &records_);
+    if (status || members_.size() == 1) return;
+    throw std::runtime_error(fmt::format(
+        "{}, so the other members would refuse this one; replace its identity.pem with one from `clustermapd "
+        "certificate issue`, or restore on another member",
+        status.error().message));
   }
 
   Json describe_restore(Json fields) const {
@@ -205,13 +218,15 @@ class RestorePlan {
         lag_ms / 1000));
   }
 
+  bool is_of_source_history(const Cache& cache) const {
+    const Lineage lineage = read_lineage(summary_.records, summary_.chosen_index);
+    return contains_index({*lineage.ranges.rbegin()}, read_cache_lineage(cache.state.records, lineage).range.first);
+  }
+
   // A cache does not name its bootstrap. In the source's history, it has the source's version of every earlier record.
   void check_cache_history(const Cache& cache) const {
-    const Lineage lineage = read_lineage(summary_.records, summary_.chosen_index);
-    const IndexRange range = *lineage.ranges.rbegin();
-    if (cache.state.epoch <= source_epoch_ ||
-        !contains_index({range}, read_cache_lineage(cache.state.records, lineage).range.first))
-      return;
+    if (cache.state.epoch <= source_epoch_ || !is_of_source_history(cache)) return;
+    const IndexRange range = *read_lineage(summary_.records, summary_.chosen_index).ranges.rbegin();
     std::map<std::string, uint64_t, std::less<>> source_versions;
     visit_versions(summary_.records, [&](auto key, uint64_t version) { source_versions.emplace(key, version); });
     visit_versions(cache.state.records, [&](std::string_view key, uint64_t version) {
@@ -229,6 +244,7 @@ class RestorePlan {
     members_evidence_.has_own_store |= store.path == config_.data_directory / "store";
     members_evidence_.removed_ids.insert(store.removed_member_ids.begin(), store.removed_member_ids.end());
     add_observation(store.records, store.counters, store.change_time_ms);
+    if (!files_.precedes_source(store)) add_revocations(store.records);
   }
 
   void add_counters(const RecordSet& records, store::HistoryCounters counters, int64_t time_ms) {
@@ -240,6 +256,9 @@ class RestorePlan {
   void add_observation(const RecordSet& records, const store::HistoryCounters& counters, int64_t time_ms) {
     add_counters(records, counters, time_ms);
     for (const auto& [id, address] : read_member_addresses(records)) history_.former_member_ids.insert(id);
+  }
+
+  void add_revocations(const RecordSet& records) {
     records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
       add_revocation(key, value);
       return true;
@@ -294,10 +313,15 @@ class RestorePlan {
   }
 
   void keep_later_restrictions() {
-    const RestoredState restored{
-        {summary_.records, source_index_, summary_.chosen_index, true, source_.get_state().epoch()},
-        records_,
-        cache_epoch_};
+    const RestoredState restored{{summary_.records,
+                                  source_index_,
+                                  summary_.chosen_index,
+                                  true,
+                                  source_.get_state().epoch(),
+                                  {},
+                                  find_repeated_restrictions(source_)},
+                                 records_,
+                                 cache_epoch_};
     LaterRestrictions restrictions =
         find_later_restrictions(restored, files_.list_survivors(), files_.list_later_unrelated_maps(),
                                 history_.counters.command_index, history_.time_ms);
@@ -459,6 +483,7 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   RestorePlan plan(config, restore, files, options);
   plan.add_caches(caches);
   replica::NewHistory history = plan.make_history();
+  plan.check_own_key();
   if (!options.accepts_failing_record) plan.check_records();
   // The member's files change from here on, so the operator must get the result and its warnings.
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);

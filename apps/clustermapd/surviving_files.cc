@@ -80,7 +80,11 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
     is_unrelated = !try_add_token_file(directory, tokens, stores) || has_unrelated_store;
   // The names of members and relays are those of another cluster, but a denied key is denied everywhere.
   const pb::WriteSet revocations = replica::read_recorded_revocations(directory);
+  const bool has_earlier_store = !stores.empty() && stores.front().path.filename() == "store" &&
+                                 stores.front().damage.empty() && precedes_source(stores.front());
   for (const pb::Write& write : revocations.writes()) {
+    // The file has no index, but the value has the time of the revocation.
+    if (has_earlier_store && stores.front().records.find_record(write.key()) == write.value()) continue;
     if (!is_unrelated || is_key_sha256(write.key().substr(kRevocationPrefix.size()))) *revocations_.Add() = write;
   }
   add_survivor_copies(directory / "data");
@@ -210,7 +214,8 @@ void SurvivingFiles::add_stores(const fs::path& data_directory, uint64_t recorde
     const bool is_superseded = has_recovered && path.filename().string().starts_with("damaged-");
     StoreSummary store;
     try {
-      store = restore_.read_surviving_store(path);
+      store = restore_.read_surviving_store(
+          path, [&](const store::StateStore& opened) { repetitions_[path] = find_repeated_restrictions(opened); });
     } catch (const std::runtime_error& error) {
       const std::string problem = fmt::format("cannot read the store {}: {}", path.string(), error.what());
       if (!is_superseded) {
@@ -243,6 +248,12 @@ bool SurvivingFiles::is_related(const StoreSummary& store) const {
           store.first_chain_hash == source_.first_chain_hash);
 }
 
+bool SurvivingFiles::precedes_source(const StoreSummary& store) const {
+  const uint64_t divergence_index = find_divergence_index(store.records, source_.records);
+  return &store != &source_ && is_related(store) &&
+         store.counters.command_index <= std::min<uint64_t>(divergence_index, source_.chosen_index);
+}
+
 std::vector<const StoreSummary*> SurvivingFiles::list_related_stores() const {
   std::multimap<std::pair<uint64_t, uint64_t>, const StoreSummary*, std::greater<>> stores_by_position;
   for (const StoreSummary& store : stores_) {
@@ -261,8 +272,9 @@ std::vector<SurvivingRecords> SurvivingFiles::list_survivors() const {
     const auto newest = std::ranges::find_if(survivors, [&](const SurvivingRecords& other) {
       return find_divergence_index(other.records, store->records) == UINT64_MAX;
     });
-    const SurvivingRecords survivor{store->records, store->counters.command_index, store->chosen_index,
-                                    true,           store->installed_epoch,        store->path};
+    SurvivingRecords survivor{store->records, store->counters.command_index, store->chosen_index,
+                              true,           store->installed_epoch,        store->path};
+    if (repetitions_.contains(store->path)) survivor.repetitions = repetitions_.at(store->path);
     // A log that lacks a chosen command is not the newest, whatever its position.
     if (newest == survivors.end()) {
       survivors.push_back(survivor);

@@ -22,6 +22,8 @@ class SurvivingFiles {
   // Every store that holds an epoch, and those among them that descend from the source's bootstrap.
   const std::vector<replica::StoreSummary>& get_stores() const { return stores_; }
   bool is_related(const replica::StoreSummary& store) const;
+  // Whether the source has every command of `store`, and so has lifted each of its revocations that it lacks.
+  bool precedes_source(const replica::StoreSummary& store) const;
   // The newest related store of each history, and the related token files.
   std::vector<SurvivingRecords> list_survivors() const;
   // Writes those that are not from `own_directory` to its data directory. Throws std::system_error.
@@ -60,6 +62,7 @@ class SurvivingFiles {
   const replica::StoreSummary& source_;
   std::vector<replica::StoreSummary> stores_;
   std::vector<replica::StoreSummary> store_copies_;  // The related ones that earlier restores have written.
+  std::map<std::filesystem::path, RepeatedRestrictions> repetitions_;  // Of `stores_`.
   std::vector<DamagedStore> damaged_stores_;
   std::vector<SurvivingRecords> token_files_;
   std::vector<replica::CounterObservation> observations_;

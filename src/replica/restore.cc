@@ -132,9 +132,9 @@ std::pair<pb::PaxosConfiguration, int64_t> MemberRestore::import_backup(const fs
   return {contents.transfer.checkpoint.configuration(), summary.created_ms};
 }
 
-StoreSummary MemberRestore::read_surviving_store(const fs::path& path) const {
+StoreSummary MemberRestore::read_surviving_store(const fs::path& path, const StoreVisitor& visitor) const {
   const StagingDirectory scratch{directory_.get_path() / kSalvageName};
-  StoreSummary summary = read_store_summary(path, scratch.path);
+  StoreSummary summary = read_store_summary(path, scratch.path, visitor);
   summary.change_time_ms = read_change_time_ms(path);
   return summary;
 }

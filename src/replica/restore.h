@@ -37,7 +37,7 @@ class MemberRestore {
   // Its `change_time_ms` is the creation time of a backup.
   const StoreSummary& get_summary() const { return summary_; }
   // Throws as read_store_summary() does.
-  StoreSummary read_surviving_store(const std::filesystem::path& path) const;
+  StoreSummary read_surviving_store(const std::filesystem::path& path, const StoreVisitor& visitor) const;
   // True for the entries of a data directory that a restore creates only for itself.
   static bool is_scratch_name(std::string_view name) { return name == kStagingName || name == kSalvageName; }
 

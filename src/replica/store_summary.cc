@@ -17,7 +17,7 @@ pb::ResultBlock read_result_block(const store::History& history, uint64_t block_
 }
 
 // The writes of the log's entries stay in the open batch, which is never submitted.
-StoreSummary open_and_summarize(const fs::path& path, Mode mode) {
+StoreSummary open_and_summarize(const fs::path& path, Mode mode, const StoreVisitor& visitor) {
   store::BlockingDatabase database(path, mode);
   store::StateStore store(database.get_buffer());
   const paxos::StoredState log = store::LogStore(database.get_buffer()).load_state();
@@ -30,6 +30,7 @@ StoreSummary open_and_summarize(const fs::path& path, Mode mode) {
   if (!log.entries.empty()) summary.last_position = {log.entries.back()->ballot(), log.entries.back()->index()};
   summary.is_intact = log.state.intact();
   summary.is_recovering = log.state.has_mark() && !log.state.intact();
+  visitor(store);
   return summary;
 }
 
@@ -64,7 +65,8 @@ bool is_prefix_sealed(const fs::path& path, const std::map<fs::path, size_t>& pr
 }
 
 // Changes the store at `path`. Returns nullopt if it has no correctable byte, or if the corrected store is unreadable.
-std::optional<StoreSummary> correct_and_summarize(const fs::path& path, const std::string& damage) {
+std::optional<StoreSummary> correct_and_summarize(const fs::path& path, const std::string& damage,
+                                                  const StoreVisitor& visitor) {
   std::vector<fs::path> files(fs::directory_iterator(path), fs::directory_iterator{});
   std::erase_if(files, [](const fs::path& file) { return file.extension() != ".log"; });
   std::ranges::sort(files, {}, [](const fs::path& file) { return std::pair(file.native().size(), file); });
@@ -82,7 +84,7 @@ std::optional<StoreSummary> correct_and_summarize(const fs::path& path, const st
   std::optional<StoreSummary> summary;
   for (const Mode mode : {Mode::kReadOnly, Mode::kSalvage}) {
     try {
-      summary = open_and_summarize(path, mode);
+      summary = open_and_summarize(path, mode, visitor);
       summary->corrected_byte_count = corrected_byte_count;
       summary->damage = damage;
       if (mode == Mode::kReadOnly && is_prefix_sealed(path, prefix_sizes)) summary->damage.clear();
@@ -94,11 +96,12 @@ std::optional<StoreSummary> correct_and_summarize(const fs::path& path, const st
   return summary;
 }
 
-StoreSummary salvage_and_summarize(const fs::path& path, const fs::path& scratch_path, const std::string& damage) {
+StoreSummary salvage_and_summarize(const fs::path& path, const fs::path& scratch_path, const std::string& damage,
+                                   const StoreVisitor& visitor) {
   copy_to_scratch(path, scratch_path);
-  if (auto summary = correct_and_summarize(scratch_path, damage)) return std::move(*summary);
+  if (auto summary = correct_and_summarize(scratch_path, damage, visitor)) return std::move(*summary);
   copy_to_scratch(path, scratch_path);
-  StoreSummary summary = open_and_summarize(scratch_path, Mode::kSalvage);
+  StoreSummary summary = open_and_summarize(scratch_path, Mode::kSalvage, visitor);
   summary.damage = damage;
   return summary;
 }
@@ -140,7 +143,7 @@ StoreSummary summarize_store(const store::StateStore& store, const pb::PaxosConf
   return summary;
 }
 
-StoreSummary read_store_summary(const fs::path& path, const fs::path& scratch_path) {
+StoreSummary read_store_summary(const fs::path& path, const fs::path& scratch_path, const StoreVisitor& visitor) {
   StoreSummary summary;
   if (is_partly_created(path)) {
     summary.path = path;
@@ -149,9 +152,9 @@ StoreSummary read_store_summary(const fs::path& path, const fs::path& scratch_pa
   }
   if (!fs::exists(path / "CURRENT")) throw store::CorruptionError("its file CURRENT is missing");
   try {
-    summary = open_and_summarize(path, Mode::kReadOnly);
+    summary = open_and_summarize(path, Mode::kReadOnly, visitor);
   } catch (const store::CorruptionError& error) {
-    summary = salvage_and_summarize(path, scratch_path, error.what());
+    summary = salvage_and_summarize(path, scratch_path, error.what(), visitor);
     if (summary.installed_epoch == 0) throw;
   }
   summary.path = path;

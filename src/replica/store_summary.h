@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <set>
 
 #include "paxos/types.h"
@@ -34,8 +35,11 @@ pb::PaxosConfiguration find_last_configuration(const paxos::StoredState& log);
 // Sets all fields that `store` and `configuration` determine, and takes every installed command as chosen.
 StoreSummary summarize_store(const store::StateStore& store, const pb::PaxosConfiguration& configuration);
 
+using StoreVisitor = std::function<void(const store::StateStore&)>;
+
 // Reads a closed store without changing it. A damaged one is salvaged in `scratch_path`, which the caller deletes.
-// Throws std::runtime_error if no part of it is readable.
-StoreSummary read_store_summary(const std::filesystem::path& path, const std::filesystem::path& scratch_path);
+// Throws std::runtime_error if no part of it is readable. The last call of `visitor` has the summarized store.
+StoreSummary read_store_summary(const std::filesystem::path& path, const std::filesystem::path& scratch_path,
+                                const StoreVisitor& visitor);
 
 }  // namespace clustermap::replica

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+
+#include "store/state_store.h"
+
+namespace clustermap::server {
+
+// The commands after a store's last restore that asked for a restriction which the restored map already had. They wrote
+// nothing, so no version shows them to a later restore. Each map has the index of the last one, by its record's key.
+struct RepeatedRestrictions {
+  using CommandIndexes = std::map<std::string, uint64_t>;
+  CommandIndexes fences;
+  CommandIndexes assignments;
+  CommandIndexes public_keys;
+};
+
+// Reads the audit trail, as far as it is retained and intact.
+RepeatedRestrictions find_repeated_restrictions(const store::StateStore& store);
+
+}  // namespace clustermap::server

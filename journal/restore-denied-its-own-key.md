@@ -1,0 +1,17 @@
+# A restore denied the restoring member's own key
+
+**Found by.** A model testing the operator's tools.
+
+**Symptom.** `backup restore` succeeded, and the other members refused the only member that had the history. Either a
+member had been down when a mistaken denial was lifted before the backup, or the machine was installed with a certificate that
+was revoked after the backup.
+
+**Cause.** The restore took the revocations of every file, also of those older than the source, and did not check its own key.
+
+**Fix.** A store or a cache that precedes the source supplies no revocation, nor do the identical entries of the
+`revocations.bin` beside such a store. That file has no index, so all its other entries still count. If the member's key is
+denied in the result, a restore of several members stops before it changes anything, and asks for a new certificate.
+
+**Cost.** None.
+
+**Test.** `tests/integration/test_restore_denied_keys.py`.

@@ -1,0 +1,83 @@
+"""A restriction that a restored cluster acknowledges without a write survives the next restore."""
+
+import pytest
+
+from harness.agents import create_key_file
+from test_restore import list_items, save_backup, write_cache
+from test_restore_branches import assign_client, grant_key
+from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
+
+ADDRESS = "2001:db8::1"
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(member_count=1)
+
+
+def restore_without_lost_history(cluster, tmp_path, backup_file):
+    """Returns the options that supply that history to a later restore, by their names."""
+    write_cache(cluster, tmp_path / "cache")
+    copy_member(cluster.members[0], tmp_path / "missed")
+    erase_machine(cluster.members[0])
+    restore_member(cluster, "--file", backup_file)
+    cluster.start()
+    return {"cache": ["--cache", tmp_path / "cache"], "store": ["--member-dir", tmp_path / "missed"]}
+
+
+def list_fences(cluster):
+    return [item.get("client") or item["address"].split("/")[0] for item in list_items(cluster, "blocklist")]
+
+
+@pytest.mark.parametrize("input_name", ["cache", "store"])
+def test_repeated_fence_survives_its_removal_in_the_lost_history(cluster, tmp_path, input_name):
+    older_file = save_backup(cluster, tmp_path / "older")
+    fences = [FENCE, FENCE | {"client": "lifted"}, {"type": "blocklist.add", "address": ADDRESS}]
+    for fence in fences:
+        cluster.apply_command(fence)
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    for fence in fences:
+        cluster.apply_command(fence | {"type": "blocklist.remove"})
+    inputs = restore_without_lost_history(cluster, tmp_path, backup_file)
+    cluster.apply_command(FENCE)
+    cluster.apply_command({"type": "batch", "commands": [{"type": "blocklist.add", "address": "2001:DB8:0::1"}]})
+
+    options = ["--file", backup_file if input_name == "cache" else older_file, *inputs[input_name]]
+    for _ in range(2):
+        restore_member(cluster, *options)
+        cluster.start()
+        assert sorted(list_fences(cluster)) == [ADDRESS, "other"]
+    cluster.apply_command(FENCE | {"type": "blocklist.remove"})
+    restore_member(cluster, *options)
+    cluster.start()
+    assert list_fences(cluster) == [ADDRESS]
+
+
+@pytest.mark.parametrize("source_name, input_name", [("backup", "cache"), ("backup", "store"), ("survivor", "store")])
+def test_repeated_client_restriction_conflicts_with_the_lost_history(cluster, tmp_path, source_name, input_name):
+    def set_key(name, key):
+        cluster.apply_command({"type": "client.set_keys", "name": name, "public_keys": [key]})
+
+    keys = [create_key_file(tmp_path / f"key-{index}.pem") for index in range(3)]
+    for name in ("assigned", "keyed", "other-field"):
+        grant_key(cluster, name, keys[0])
+        assign_client(cluster, name, "a")
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    assign_client(cluster, "assigned", "b")
+    for name in ("keyed", "other-field"):
+        set_key(name, keys[1])
+    inputs = restore_without_lost_history(cluster, tmp_path, backup_file)
+    for name in ("assigned", "other-field"):
+        assign_client(cluster, name, "a")
+    set_key("keyed", keys[0])
+
+    source = ["--file", backup_file] if source_name == "backup" else ["--from-survivor"]
+    assert "grant again (2): assigned, keyed" in restore_member(cluster, *source, *inputs[input_name]).stderr
+    cluster.start()
+    clients = {item["name"]: item["public_keys"] for item in list_items(cluster, "clients") if item["name"] != "cache"}
+    assert clients == {"other-field": [keys[1]]}
+
+    grant_key(cluster, "keyed", keys[2])
+    restore_member(cluster, "--from-survivor", *inputs["store"])
+    cluster.start()
+    assert set(list_names(cluster, "clients")) - {"cache"} == {"keyed", "other-field"}
