@@ -13,3 +13,5 @@ It compares only once for each series and snapshot, because peers that keep trim
 **Cost.** Up to one discarded chunk for each peer and series, and one more.
 
 **Test.** `HistoryBackfill.*` in `tests/simulation/scenarios/catch_up_test.cc`.
+
+An independent model gave either peer of a real member a retention of 20 epochs, and the member got all missed epochs.

@@ -12,3 +12,5 @@ was full. The member could then record no revocation or quarantined record.
 **Cost.** One thread in the replica.
 
 **Test.** `test_health_reports_a_full_file_system_outside_the_data_directory` in `tests/integration/test_supervisor.py`.
+
+An independent model stalled `statvfs` for 35 s: writes applied without a warning, and the member stopped in 5 s.

@@ -10,8 +10,11 @@ A sender of release 0.4 does not identify its history, so `SnapshotExchange::han
 check protects against a sender that has [missed a restore](snapshot-mixed-two-histories.md).
 
 A restore sets the round of the ballot to the Unix time in seconds, so a last entry with a round below 10^8 shows a history without
-a restore. All such senders, of either release, now count as one origin. An upgraded member that 0.4 had restored no longer does.
+a restore. All such senders, of either release, now count as one origin. An upgraded member that 0.1 had restored no longer does.
 
 **Still open.** The ballots of two restored histories may be arbitrarily close, so each restored sender of 0.4 remains its own origin.
 
 The test is `test_empty_member_continues_its_download_from_another_sender`, whose case `restored` is an expected failure.
+
+An independent model killed senders of both releases under load, and changed between the histories of up to two restores by 0.4
+with each pair of releases. No download mixed two states or histories.

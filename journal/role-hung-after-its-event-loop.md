@@ -13,3 +13,5 @@ affected, because it kills the roles after 5 s.
 **Cost.** A replica that takes 30 s to close its store is killed, which it survives as any crash.
 
 **Test.** `tests/unit/net/heartbeat_test.cc`.
+
+An independent model sent SIGTERM to each role with a fast, a slow and a stalled fsync. Only the stalled replica was killed, once.

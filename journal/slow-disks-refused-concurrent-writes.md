@@ -25,5 +25,8 @@ by 7.5 s instead of 4.5 s. The writers then got 41 results and one 504, and the 
 write applied after the first 20 s. An outage that follows such syncs is reported up to 12 s later.
 
 **Still open.** The first two slow syncs cannot be told from a stall, after which writes must be refused. Members of 0.4 report no
-duration, and an fsync above 3.5 s exceeds the limit. `tests/simulation/scenarios/slow_disks_test.cc` has the tests, and an expected
-failure for the first case.
+duration, and an fsync above 3.5 s exceeds the limit. `tests/simulation/scenarios/slow_disks_test.cc` has the tests, and expected
+failures for the first and the last case.
+
+An independent model killed, paused and stalled members after an fsync of 3 s, and saw no lost write, no wrongly fresh answer and no
+margin from one slow member. It found that the margin [outlasts the slow disks](slow-disk-margin-outlasts-idle-time.md) in an idle cluster.

@@ -139,7 +139,7 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
 uint64_t SnapshotExchange::get_origin_id(MemberId sender_id, const pb::TransferChunk& chunk) const {
   if (chunk.restored_pool_id() != 0) return chunk.restored_pool_id();
   const paxos::Ballot ballot = get_last_ballot(sender_id);
-  // A restore by release 0.4 sets no `restored_pool_id`.
+  // A restore by release 0.1 sets no `restored_pool_id`.
   if (chunk.has_restored_pool_id()) return ballot < kMinRestoredBallot ? 0 : UINT64_MAX;
   // A sender of release 0.4 does not identify its restore, so after one only that sender may continue.
   return ballot != 0 && ballot < kMinRestoredBallot ? 0 : uint64_t{sender_id} << 32;

@@ -71,6 +71,33 @@ TEST_P(SlowDisks, StallAfterSlowSyncsEndsTheQuorum) {
   EXPECT_TRUE(answer.value_or(pb::SubmitAnswer()).has_refused());
 }
 
+// Expected failure: only a vote measures a disk, so an idle cluster keeps the margin.
+TEST_P(SlowDisks, WriteIsRefusedAfterAStallOfDisksThatHadRecovered) {
+  slow_down_majority(6400ms);
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(1ms);
+  scheduler.run_for(2min);
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(10min);
+  client.submit_command(*leader, make_map_command("t/1"));
+  scheduler.run_for(6s);
+  const auto is_refused = std::make_shared<bool>(false);
+  followers[3]->post_input([is_refused](replica::Node& node) {
+    pb::ReplicaRequest::Submit submit;
+    *submit.add_commands() = make_map_command("t/2");
+    node.submit_commands(submit, [is_refused](const pb::ReplicaEvent::SubmitReply& reply) {
+      *is_refused = reply.answers(0).has_refused();
+    });
+  });
+  scheduler.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(*is_refused), "is_refused");
+}
+
+// Expected failure: two syncs exceed the timeout of a reply with the largest margin.
+TEST_P(SlowDisks, WriteAppliesWithSyncsAboveTheLimit) {
+  slow_down_majority(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied(client.submit_command(*leader, make_map_command("t/1")))),
+                          "is_applied");
+}
+
 TEST_P(SlowDisks, TimeoutsGrowOnlyWhileAMajorityIsSlow) {
   const auto get_margin = [&] { return followers[3]->get_node()->get_slow_disk_margin(); };
   slow_down_majority(3s);

@@ -1,0 +1,12 @@
+# An idle cluster keeps the timeouts of slow disks
+
+Status: open. Found by a model testing the [timeouts of slow disks](slow-disks-refused-concurrent-writes.md).
+
+Five members had an fsync of 3 s, and then fast disks for 30 s without a write. When three disks stalled, the leader accepted
+writes for 20 s, and each got 504 after 18 s. Before the margin existed, it took 10 s and 8 s, and with writes on the fast disks
+it takes 4 s and 8 s. No write was lost. A majority that crashes or pauses is noticed as early as otherwise.
+
+Only a vote measures a disk, so `steady_sync_ms` keeps its value while the cluster is idle. No fix was tried: an expiry would again
+refuse the first removal on an idle cluster whose disks are still slow, and periodic probes would add votes to those disks.
+
+The expected failure is `SlowDisks.WriteIsRefusedAfterAStallOfDisksThatHadRecovered`.
