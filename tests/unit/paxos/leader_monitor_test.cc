@@ -138,23 +138,72 @@ TEST_P(LastingLatency, OfAllMembersCausesNoElection) {
             0);
 }
 
-// A candidate would depose the leader and then fail, because its round trip exceeds the election timeout.
-TEST_F(OverdueLeader, FollowersWithTooSlowLinksForAnElectionKeepTheLeader) {
-  const Ballot ballot = get_core(1).get_ballot();
-  partition_network({});
+// The round trip between any two members exceeds the election timeout, and that of member 1 exceeds 1 s.
+class SlowMajority : public OverdueLeader {
+ protected:
+  // The latency grows gradually, so that no member seems silent. Drops the packets that `is_dropped` selects.
+  void run_with_latency(Duration duration, const std::function<bool(const Packet&)>& is_dropped = nullptr) {
+    partition_network({});
+    run_load(duration, [&] {
+      for (Packet& packet : std::exchange(withheld_packets, {})) {
+        if (is_dropped && is_dropped(packet)) continue;
+        const Duration max_latency = packet.sender_id == 1 || packet.receiver_id == 1 ? 700ms : 200ms;
+        packets_by_due_time.emplace(now + std::min<Duration>(now / 10, max_latency), std::move(packet));
+      }
+      while (!packets_by_due_time.empty() && packets_by_due_time.begin()->first <= now) {
+        const Packet packet = std::move(packets_by_due_time.extract(packets_by_due_time.begin()).mapped());
+        get_core(packet.receiver_id).handle_message(packet.sender_id, packet.message);
+      }
+    });
+  }
+
+  // Cuts the links between member 1 and `follower_ids`. Returns the number of entries chosen 30 to 40 s later.
+  size_t count_entries_after_cut(const std::set<MemberId>& follower_ids) {
+    const auto is_dropped = [&](const Packet& packet) {
+      return (packet.sender_id == 1 && follower_ids.contains(packet.receiver_id)) ||
+             (packet.receiver_id == 1 && follower_ids.contains(packet.sender_id));
+    };
+    run_with_latency(30s);
+    run_with_latency(30s, is_dropped);
+    const size_t previous_count = members[3].chosen_payloads.size();
+    run_with_latency(10s, is_dropped);
+    return members[3].chosen_payloads.size() - previous_count;
+  }
+
   std::multimap<Duration, Packet> packets_by_due_time;
-  run_load(60s, [&] {
-    for (Packet& packet : std::exchange(withheld_packets, {})) {
-      const Duration max_latency = packet.sender_id == 1 || packet.receiver_id == 1 ? 700ms : 200ms;
-      packets_by_due_time.emplace(now + std::min<Duration>(now / 10, max_latency), std::move(packet));
-    }
-    while (!packets_by_due_time.empty() && packets_by_due_time.begin()->first <= now) {
-      const Packet packet = std::move(packets_by_due_time.extract(packets_by_due_time.begin()).mapped());
-      get_core(packet.receiver_id).handle_message(packet.sender_id, packet.message);
-    }
-  });
+};
+
+// A candidate would depose the leader and then fail.
+TEST_F(SlowMajority, FollowersWithTooSlowLinksForAnElectionKeepTheLeader) {
+  const Ballot ballot = get_core(1).get_ballot();
+  run_with_latency(60s);
   EXPECT_EQ(get_core(3).get_ballot(), ballot);
   EXPECT_GT(members[3].chosen_payloads.size(), 550);
+}
+
+// Expected failure: the other followers grant its pre-vote, which has no deadline, and it then fails as a candidate.
+TEST_F(SlowMajority, WritesSucceedIfOneFollowerIsCutOffFromTheLeader) {
+  const size_t chosen_count = count_entries_after_cut({5});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(chosen_count, 0), "chosen_count");
+}
+
+// Expected failure: each candidate fails after the election timeout, before the first promise arrives.
+TEST_F(SlowMajority, WritesSucceedAfterTheLossOfTheLeader) {
+  const size_t chosen_count = count_entries_after_cut({2, 3, 4, 5});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(chosen_count, 0), "chosen_count");
+}
+
+TEST_F(SlowMajority, HigherElectionTimeoutPermitsAnElectionAfterTheLossOfTheLeader) {
+  settings.election_timeout = 1s;
+  for (MemberId id = 1; id <= 5; ++id) start_member(id);
+  run_for(3s);
+  ASSERT_NE(find_leader(), 0);
+  if (find_leader() != 1) {
+    ASSERT_TRUE(get_core(find_leader()).transfer_leadership(1));
+  }
+  run_for(1s);
+  ASSERT_EQ(find_leader(), 1);
+  EXPECT_EQ(count_entries_after_cut({2, 3, 4, 5}), 100);
 }
 
 TEST_F(OverdueLeader, ShortPeriodsOfLatencyCauseNoElection) {
