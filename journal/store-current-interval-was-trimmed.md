@@ -11,3 +11,5 @@ which starts no interval if they are out, it stayed inactive.
 epoch that it knows to be in the interval. No cost.
 
 **Test.** `test_pg_peers_after_the_start_of_its_current_interval_is_trimmed` in `tests/object_store/test_store_unknown_intervals.py`.
+
+An independent model tried trimming while one, three or all daemons were down, and found no PG that waits for a trimmed epoch.

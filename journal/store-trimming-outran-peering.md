@@ -15,3 +15,5 @@ intervals unknown. After a search, it accepts a later map than the oldest, and t
 
 **Test.** `test_pg_peers_although_the_oldest_epoch_is_trimmed_during_each_attempt` in
 `tests/object_store/test_store_unknown_intervals.py`.
+
+An independent model ran that test 12 times, three at once on one core, and tried new pools and splits after trimming. All PGs peered.

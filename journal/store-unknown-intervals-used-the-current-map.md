@@ -20,6 +20,10 @@ As before, `min_size` disks that were replaced meanwhile block the PG until they
 has returned, because they may have served without it. A query's answer grows by that history.
 
 **Limit.** The gap of a restore cannot be examined. If every answering process missed both a lower `min_size` and its reversal
-in that gap, only the runbook's repetition of the lowest value shows it.
+in that gap, [a write can be lost](store-restore-gap-hides-min-size.md).
 
 **Test.** The first three tests of `tests/object_store/test_store_unknown_intervals.py`.
+
+An independent model tried restores, new pools, splits, replaced disks and journals of 0.4, and found
+[one more loss](store-added-daemon-with-a-replaced-disk.md) and more cases of the cost: a down daemon must also be marked lost after two
+restores in one pause, after the restore's epoch is trimmed, or next to a removal that the operator repeats after the restore.

@@ -26,6 +26,19 @@ void MapHistory::record_update(const clustermap::EpochUpdate& update) {
     }
   }
   for (const auto& pool : update.map.list_pools()) min_size_epochs[pool.id][pool.min_size] = epoch;
+  record_boots(update);
+}
+
+void MapHistory::record_boots(const clustermap::EpochUpdate& update) {
+  if (update.has_gap || earliest_boot_epochs.empty() || !update.changed_daemon_ids.empty()) {
+    for (const clustermap::DaemonInfo& daemon : update.map.list_daemons()) {
+      if (daemon.up_from_epoch > 0) earliest_boot_epochs.try_emplace(daemon.id, daemon.up_from_epoch);
+    }
+  }
+  // Another daemon may reuse the id of a removed one.
+  for (const clustermap::DaemonId id : update.changed_daemon_ids) {
+    if (!update.map.find_daemon_details(id)) earliest_boot_epochs.erase(id);
+  }
 }
 
 bool MapHistory::has_received_epochs(Epoch first_epoch, const clustermap::ClusterMap& first_known_map) const {

@@ -19,6 +19,8 @@ struct MapHistory {
   std::map<clustermap::PoolId, std::map<uint32_t, Epoch>> min_size_epochs;
   // For each daemon that has left the map after a boot, the first received epoch without it.
   std::map<clustermap::DaemonId, Epoch> removal_epochs;
+  // For each daemon, the earliest boot that the process has seen. A restored map may lack it.
+  std::map<clustermap::DaemonId, Epoch> earliest_boot_epochs;
 
   void record_update(const clustermap::EpochUpdate& update);
   // Whether the process has received every epoch from `first_epoch` through `first_known_map`, except for the gap that
@@ -26,7 +28,10 @@ struct MapHistory {
   bool has_received_epochs(Epoch first_epoch, const clustermap::ClusterMap& first_known_map) const;
   // Returns the lowest min_size of the pool since `first_epoch`, or UINT32_MAX if the process has seen none.
   uint32_t find_lowest_min_size(clustermap::PoolId pool_id, Epoch first_epoch) const;
+
+ private:
+  void record_boots(const clustermap::EpochUpdate& update);
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapHistory, epoch_ranges, min_size_epochs, removal_epochs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapHistory, epoch_ranges, min_size_epochs, removal_epochs, earliest_boot_epochs)
 
 }  // namespace object_store

@@ -199,7 +199,10 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
       are_all_lost &= daemon.lost_epoch > daemon.up_from_epoch;
     } else {
       const auto first_daemon = first_map.find_daemon_details(id);
-      const bool is_new = !first_daemon || first_daemon->up_from_epoch == 0;
+      // A restored map lacks the boots since its backup, including those with an earlier disk.
+      const bool has_replaced_disk = copy->second.created_epoch > first_epoch &&
+                                     has_booted_before(id, std::min(copy->second.created_epoch, first_known_epoch));
+      const bool is_new = (!first_daemon || first_daemon->up_from_epoch == 0) && !has_replaced_disk;
       const bool was_absent = std::ranges::any_of(copy->second.absences, [&](const auto& absence) {
         return absence.first < first_known_epoch && first_epoch < absence.second;
       });
@@ -242,6 +245,14 @@ uint32_t Peering::find_lowest_min_size(Epoch first_epoch, const ClusterMap& firs
         copy.first_boot_epoch <= first_epoch && copy.map_history.has_received_epochs(first_epoch, first_known_map);
   }
   return is_history_known ? min_size : 1;
+}
+
+// Whether a process that has answered has seen a boot of daemon `id` before `epoch`.
+bool Peering::has_booted_before(DaemonId id, Epoch epoch) const {
+  return std::ranges::any_of(std::views::values(copies_), [&](const CopyInfo& copy) {
+    const auto& boot_epochs = copy.map_history.earliest_boot_epochs;
+    return boot_epochs.contains(id) && boot_epochs.at(id) < epoch;
+  });
 }
 
 // Returns the daemons that were removed after `first_epoch`, except those that answer with the disk from before.

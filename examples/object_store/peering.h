@@ -31,6 +31,7 @@ class Peering {
   ClusterMap fetch_retained_map(Epoch first_epoch) const;
   void query_all_daemons(Epoch first_known_epoch);
   uint32_t find_lowest_min_size(Epoch first_epoch, const ClusterMap& first_known_map) const;
+  bool has_booted_before(DaemonId id, Epoch epoch) const;
   std::set<DaemonId> list_removed_daemons(Epoch first_epoch, const ClusterMap& first_known_map,
                                           const ClusterMap& map) const;
   bool is_answer_expected(const ClusterMap& map, DaemonId id, Epoch epoch) const;

@@ -1,6 +1,7 @@
 """A PG that waits for the holders of its last write while its intervals are trimmed, or lost in a restore."""
 
 import collections
+import contextlib
 import shutil
 import signal
 import time
@@ -8,6 +9,7 @@ import time
 import pytest
 
 from harness import wait_until
+from harness.known_issues import check_promise, mark_known_issue
 from object_store.store import POOL_NAME, SETTINGS, Daemon, Store
 from object_store.test_store_peers import NAME, create_epoch, move_pg, start_daemons, stop_daemons
 from object_store.test_store_restore import restore_map, resume_io, save_backup
@@ -58,14 +60,19 @@ def trim_and_restart_primary(store):
     start_daemons(store, primary.id)
 
 
-def assert_pg_waits_for_daemon_2(store, value, missing_ids="[2]"):
+def wait_for_end_of_peering(store, missing_ids):
+    """Returns True if the PG is blocked by `missing_ids`, or the results of a read if it serves."""
     reason = f"of the daemons {missing_ids}, which may have served before epoch"
 
     def is_blocked_or_serving():
         is_blocked = any(reason in daemon.log_file.read_text() for daemon in store.daemons)
         return store.list_results(type="get", name=NAME) or is_blocked
 
-    assert wait_until(is_blocked_or_serving, "the end of peering") is True
+    return wait_until(is_blocked_or_serving, "the end of peering")
+
+
+def assert_pg_waits_for_daemon_2(store, value, missing_ids="[2]"):
+    assert wait_for_end_of_peering(store, missing_ids) is True
     start_daemons(store, 2)
     assert store.client.read_object(NAME) == value
 
@@ -114,6 +121,55 @@ def test_pg_does_not_start_empty_after_all_but_one_of_its_disks_were_replaced(st
     start_daemons(store, 0, 4)
     restore_current_backup(store)
     assert_pg_waits_for_daemon_2(store, value)
+
+
+def test_replaced_disk_of_a_daemon_that_was_added_after_the_backup_is_no_answer(store):
+    backup_file = save_backup(store)
+    added_daemon = Daemon(store, 8, has_agent=False)
+    store.daemons.append(added_daemon)
+    start_daemons(store, 8)
+    move_pg(store, [4, 2, 8])
+    stop_daemons(store, 4)
+    value = store.client.write_object(NAME)
+    stop_daemons(store, 2, 8)
+    store.apply_command("daemon.replace", id=8, public_key=store.public_key, force=True)
+    shutil.rmtree(added_daemon.directory)
+    start_daemons(store, 4, 8)
+    added_daemon.kill()
+    restore_map(store, backup_file)
+    stop_daemons(store, 2, 4)
+    store.apply_command("daemon.mark_out", id=2, force=True)
+    store.apply_command("daemon.create", id=8, weight=1, public_key=store.public_key, host="host8", rack="rack4")
+    start_daemons(store, 4, 8)
+    resume_io(store)
+    assert_pg_waits_for_daemon_2(store, value, missing_ids="[2,8]")
+
+
+@mark_known_issue("no answering process has received the lower min_size, and the restored map does not show it")
+def test_pg_waits_for_a_daemon_that_served_alone_while_all_others_were_cut_off_from_the_map(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+        move_pg(store, [2, 4, 0])
+        other_daemons = [daemon for daemon in store.daemons if daemon.id != 2]
+        with contextlib.ExitStack() as stack:
+            for daemon in other_daemons:
+                stack.enter_context(daemon.map_route.cut_off())
+                daemon.agent.stop(signal.SIGKILL)  # A paused agent would read the epochs from its socket later.
+            store.apply_command("pool.update", name=POOL_NAME, min_size=1, force=True)
+            for daemon_id in (0, 4):
+                store.apply_command("daemon.mark_down", id=daemon_id, force=True)
+            value = store.client.write_object(NAME)
+            stop_daemons(store, 2)
+            store.apply_command("daemon.mark_out", id=2, force=True)
+            store.apply_command("pool.update", name=POOL_NAME, min_size=2, force=True)
+            restore_map(store, save_backup(store))
+            for daemon in other_daemons:
+                daemon.agent.start()
+        store.start_daemons(other_daemons)
+        resume_io(store)
+        wait_for_end_of_peering(store, missing_ids="[2]")
+        start_daemons(store, 2)
+        check_promise(store.client.read_object(NAME) == value, "the acknowledged write is lost")
 
 
 @pytest.mark.parametrize("are_holders_lost", [False, True])
