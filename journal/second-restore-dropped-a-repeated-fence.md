@@ -1,4 +1,4 @@
-# A second restore dropped a fence that had been repeated after the first
+# A second restore dropped a fence that had been repeated after the first (partly open)
 
 **Found by.** A model testing the operator's tools. The same loss of `client.assign` and `client.set_keys` was found by reading.
 
@@ -10,12 +10,13 @@ again. A second restore, with a cache or a store of the lost history, dropped it
 **Fix.** A restore reads the audit trail of the source and of each surviving store back to that store's last restore
 (`repeated_restrictions.h`). A repeated fence stays unless a history that had the repetition has lifted it. A client whose
 repeated assignment or keys differ from the other history's is revoked and named, as after any two concurrent changes.
+Of an agent's keys, the newest wins.
 Keeping every record of the newest history was rejected, because a restore could then not be repeated for a missed directory.
 
 **Cost.** A restore of a cluster that was restored before reads those audit trails. With 48,000 commands in the source and in
 one store, it took 3.1 s instead of 2.3 s, in one run on a busy machine.
 
 **Limit.** Only a store or a backup of the history shows a repetition, and only while it retains the command's body. A cache
-and `survivor-*.bin` do not. Repeated commands for tokens and agents are not read.
+and `survivor-*.bin` do not. `test_repeated_fence_survives_if_only_a_copy_of_its_store_does` is an expected failure.
 
 **Test.** `tests/integration/test_restore_repetitions.py`.

@@ -237,17 +237,7 @@ class RestrictionFinder {
     apply_writes(result, writes_);
     const auto check_field = [&](const State& state, const auto& command_indexes, const auto& read_field) {
       for (const auto& repetition : command_indexes) {
-        const auto* client = map::find_decoded<fb::Client>(result, repetition.first);
-        const auto has_result_field = [&](const RecordSet& records) {
-          const auto* other = map::find_decoded<fb::Client>(records, repetition.first);
-          return other != nullptr && read_field(map::unpack_record(*other)) == read_field(map::unpack_record(*client));
-        };
-        const auto has_replaced_field = [&](const State& other) {
-          return had_fence(other, repetition.second) && has_result_field(other.records);
-        };
-        if (client == nullptr || has_result_field(state.records) || std::ranges::any_of(states_, has_replaced_field) ||
-            (had_restored_map_command(repetition.second) && has_result_field(records_)))
-          continue;
+        if (!contradicts_repetition<fb::Client>(result, state, repetition, read_field)) continue;
         const std::string name = repetition.first.substr(map::kClientPrefix.size());
         std::erase(names_[kKeptClientsTitle], name);
         names_[kConflictingClientsTitle].push_back(name);
@@ -273,6 +263,27 @@ class RestrictionFinder {
           add_write(writes_, key, changes.front().state->records.find_record(key));
           record_origin(subject, changes.front().credential);
         });
+  }
+
+  // As for any two changes of an agent's key, the newest wins.
+  void keep_repeated_agent_keys() {
+    RecordSet result = records_;
+    apply_writes(result, writes_);
+    const auto read_key = [](const fb::AgentT& agent) { return agent.public_key; };
+    for (const State& state : states_) {
+      for (const auto& repetition : state.repetitions.agent_keys) {
+        const auto& [key, command_index] = repetition;
+        if (!contradicts_repetition<fb::Agent>(result, state, repetition, read_key) ||
+            map::find_decoded<fb::Agent>(result, key)->version() > command_index)
+          continue;
+        fb::AgentT agent = map::unpack_record(*map::find_decoded<fb::Agent>(state.records, key));
+        agent.version = command_index;
+        result.put_record(key, map::encode_record(agent));
+        add_write(writes_, key, result.find_record(key));
+        record_origin(make_record_subject<fb::Agent>(key), {{}, command_index});
+        names_["agents that keep the key that was added again"].push_back(key.substr(map::kAgentPrefix.size()));
+      }
+    }
   }
 
   // The later key would boot an empty disk as if it had the data, so the operator must repeat the command.
@@ -729,6 +740,24 @@ class RestrictionFinder {
     return had_restored_map_fence(command_index) || contains_index(earlier_surviving_ranges_, command_index);
   }
 
+  // Whether `result` has another value of a field that `state` has repeated, and no state with that value had the
+  // command.
+  template <typename Table>
+  bool contradicts_repetition(const RecordSet& result, const State& state,
+                              const RepeatedRestrictions::CommandIndexes::value_type& repetition,
+                              const auto& read_field) const {
+    const auto* record = map::find_decoded<Table>(result, repetition.first);
+    const auto has_result_field = [&](const RecordSet& records) {
+      const auto* other = map::find_decoded<Table>(records, repetition.first);
+      return other != nullptr && read_field(map::unpack_record(*other)) == read_field(map::unpack_record(*record));
+    };
+    const auto has_replaced_field = [&](const State& other) {
+      return had_fence(other, repetition.second) && has_result_field(other.records);
+    };
+    return record != nullptr && !has_result_field(state.records) && std::ranges::none_of(states_, has_replaced_field) &&
+           !(had_restored_map_command(repetition.second) && has_result_field(records_));
+  }
+
   // Whether a state that had the repetition `command_index` has lifted or replaced the entry `key` of `state`.
   bool is_repeated_fence_replaced(const State& state, std::string_view key, uint64_t command_index) const {
     const auto has_other_entry = [&](const RecordSet& records) {
@@ -767,6 +796,7 @@ LaterRestrictions find_later_restrictions(const RestoredState& restored, std::sp
   finder.restrict_clients();
   finder.revoke_conflicting_clients();
   finder.restrict_agents();
+  finder.keep_repeated_agent_keys();
   finder.restrict_daemons(time_ms);
   finder.add_fences(unrelated_maps);
   finder.keep_fence_owners();

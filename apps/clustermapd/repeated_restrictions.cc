@@ -32,6 +32,8 @@ void add_command(const nlohmann::json& command, uint64_t command_index, Repeated
     restrictions.assignments.emplace(map::make_client_key(get_text(command, "name")), command_index);
   } else if (type == "client.set_keys" || type == "client.grant") {
     restrictions.public_keys.emplace(map::make_client_key(get_text(command, "name")), command_index);
+  } else if (type == "agent.add") {
+    restrictions.agent_keys.emplace(map::make_agent_key(get_text(command, "host")), command_index);
   } else if (const auto commands = command.find("commands"); commands != command.end()) {
     for (const nlohmann::json& element : *commands) add_command(element, command_index, restrictions);
   }
@@ -81,7 +83,7 @@ RepeatedRestrictions find_repeated_restrictions(const store::StateStore& store) 
   visit_last_history(store.get_history(), [&](const pb::CommandResult& result) {
     first_index = result.command_index();
     if (result.kind() != pb::Command::MAP || result.has_error() ||
-        !may_contain_pattern(result.body(), {"blocklist.add\"", "\"client."}))
+        !may_contain_pattern(result.body(), {"blocklist.add\"", "\"client.", "agent.add\""}))
       return;
     const auto command = nlohmann::json::parse(result.body(), nullptr, /*allow_exceptions=*/false);
     add_command(command, result.command_index(), restrictions);
@@ -89,6 +91,7 @@ RepeatedRestrictions find_repeated_restrictions(const store::StateStore& store) 
   erase_changed_keys<fb::BlocklistEntry>(restrictions.fences, records, first_index);
   erase_changed_keys<fb::Client>(restrictions.assignments, records, first_index);
   erase_changed_keys<fb::Client>(restrictions.public_keys, records, first_index);
+  erase_changed_keys<fb::Agent>(restrictions.agent_keys, records, first_index);
   return restrictions;
 }
 

@@ -13,6 +13,7 @@ struct RepeatedRestrictions {
   CommandIndexes fences;
   CommandIndexes assignments;
   CommandIndexes public_keys;
+  CommandIndexes agent_keys;
 };
 
 // Reads the audit trail, as far as it is retained and intact.

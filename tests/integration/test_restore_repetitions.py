@@ -3,6 +3,7 @@
 import pytest
 
 from harness.agents import create_key_file
+from harness.known_issues import check_promise, mark_known_issue
 from test_restore import list_items, save_backup, write_cache
 from test_restore_branches import assign_client, grant_key
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
@@ -81,3 +82,38 @@ def test_repeated_client_restriction_conflicts_with_the_lost_history(cluster, tm
     restore_member(cluster, "--from-survivor", *inputs["store"])
     cluster.start()
     assert set(list_names(cluster, "clients")) - {"cache"} == {"keyed", "other-field"}
+
+
+@pytest.mark.parametrize("source_name, input_name", [("backup", "cache"), ("survivor", "store")])
+def test_repeated_agent_key_survives_its_replacement_in_the_lost_history(cluster, tmp_path, source_name, input_name):
+    def add_agent(key):
+        cluster.apply_command({"type": "agent.add", "host": "h", "public_key": key})
+
+    kept_key, lost_key, later_key = (create_key_file(tmp_path / f"key-{index}.pem") for index in range(3))
+    add_agent(kept_key)
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    add_agent(lost_key)
+    inputs = restore_without_lost_history(cluster, tmp_path, backup_file)
+    add_agent(kept_key)
+    source = ["--file", backup_file] if source_name == "backup" else ["--from-survivor"]
+    for expected_key in (kept_key, kept_key, later_key):
+        if expected_key == later_key:
+            add_agent(later_key)
+        restore_member(cluster, *source, *inputs[input_name])
+        cluster.start()
+        assert [item["public_key"] for item in list_items(cluster, "agents")] == [expected_key]
+
+
+@mark_known_issue("survivor-*.bin has no audit trail")
+def test_repeated_fence_survives_if_only_a_copy_of_its_store_does(cluster, tmp_path):
+    cluster.apply_command(FENCE)
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    cluster.apply_command(FENCE | {"type": "blocklist.remove"})
+    inputs = restore_without_lost_history(cluster, tmp_path, backup_file)
+    cluster.apply_command(FENCE)
+    repeating_directory = copy_member(cluster.members[0], tmp_path / "repeating")
+    erase_machine(cluster.members[0])
+    restore_member(cluster, "--file", backup_file, "--member-dir", repeating_directory)
+    restore_member(cluster, "--file", backup_file, *inputs["cache"])
+    cluster.start()
+    check_promise(list_fences(cluster) == ["other"], "the third restore has dropped the fence")
