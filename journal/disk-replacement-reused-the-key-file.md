@@ -11,3 +11,5 @@ pasted, `daemon replace` then registered the old key, so the old disk could boot
 the current key: its caller names the key that may boot, and a repetition after a restore or under a new request id must work.
 
 **Test.** `test_disks_are_replaced` in `tests/integration/test_runbooks.py`.
+
+An independent model checked that the changed test still compares the daemon's key with the new file only.

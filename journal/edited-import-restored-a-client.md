@@ -16,3 +16,6 @@ names the `--request-id` that resumes, and how to apply the whole file.
 **What remains.** Common batches of only attributes, flags, overrides, maintenance and host moves are applied again.
 
 **Test.** `test_import_resumption.py`: `test_edit_of_an_applied_line_grants_a_revoked_client_only_on_request`.
+
+An independent model repeated stopped imports from standard input with corrected, deleted and appended lines, other batch sizes,
+`--force`, an unrelated file and a CSV of 2,200 daemons. Only the file with an edited applied batch exited with 2.

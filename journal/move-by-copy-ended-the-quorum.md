@@ -14,3 +14,6 @@ before its first restart.
 
 **Test.** `test_move_by_copy_stops_unless_a_quorum_can_form` and `test_disk_that_the_quorum_needs_is_not_replaced` in
 `tests/integration/test_runbooks.py`.
+
+An independent model ran the runbook for one, two and four copies with a member down, and for two and four without. It stopped
+exactly before the moves that end the quorum, and the way out worked with the member's own disk and with an empty one.

@@ -24,3 +24,6 @@ Two new fields, which earlier releases ignore. A change of class from before the
 
 **Tests.** `test_pool_that_has_left_its_daemons_blocks_their_erasure` and `test_corrected_class_of_a_new_pool_blocks_nothing`
 in `test_guard_copies.py`.
+
+An independent model confirmed that cost: after 17 distinct classes of one daemon, an unplaced pool blocked every erasure. After 15,
+or 40 changes between two classes, it blocked none.

@@ -16,5 +16,14 @@ the prompt.
 client and ran `undo` at once. The last report, up to 5 s old, showed an empty pool, so the unforced `undo` deleted the confirmed
 objects. Release 0.4 does the same. If the audit trail has a grant for the pool, `undo` now waits until every earlier report has
 expired, which takes 15 s, and fails as soon as one shows data. A grant during the wait starts it again. Refusing every pool that
-has had a grant was rejected, because `--force` disables all guards. A dry run does not wait. A writer that needs no grant, such
-as a daemon, can still be missed. `test_undo_recent_writes.py::test_pool_is_kept_if_its_next_report_shows_data` fails without the wait.
+has had a grant was rejected, because `--force` disables all guards. A dry run does not wait.
+`test_undo_recent_writes.py::test_pool_is_kept_if_its_next_report_shows_data` fails without the wait.
+
+**A writer without a grant.** An independent model tried a grant in the pool's own batch, which the service rejects, and a
+daemon's write just before the `undo`, which was deleted. The first wait is now unconditional, so each unforced `undo` of
+`pool.create` takes 15 s once a daemon has booted. `test_pool_that_was_never_granted_is_kept_if_its_next_report_shows_data`
+fails without that, and replaces a test that required no wait.
+
+**Still open.** A daemon's first write to the pool after its last report, during the `undo`. No command stops such a writer, so
+only refusing every unforced `undo` of `pool.create` would cover it. `test_pool_is_kept_if_it_is_written_after_the_wait` is the
+expected failure.

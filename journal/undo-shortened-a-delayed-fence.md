@@ -13,9 +13,11 @@ takes up to 2 s without an outage, and an ordinary fence should keep its expiry.
 **Cost.** Up to four reads for each version among the fences. A fence that was confirmed together with a delayed one is restored
 with that delay too.
 
-**Still open.** Once the audit trail has trimmed the fence's own command, no read shows the delay, and `expires_at_ms` applies. The
-module would have to report the end of each fence that it removes, which was not tried. `test_fence_ttl.py` has the expected failure.
+**After trimming.** Once the audit trail had trimmed the fence's own command, no read showed the delay. The dry run of a batch
+that writes a fence now returns the controller's ranges as `fence_commits`, which `undo` uses in that case. They are merged beyond
+64, so the fence may last longer than it would have, but not shorter.
 
-**Test.** `test_fence_ttl.py`: `test_undo_of_the_removal_of_a_delayed_fence_restores_its_ttl`.
+**Test.** `test_fence_ttl.py`: `test_undo_of_the_removal_of_a_delayed_fence_restores_its_ttl` and
+`test_undo_restores_the_ttl_of_a_delayed_fence_whose_command_is_trimmed`.
 
 An independent model undid removals and extensions of ordinary fences across a leader change, and each expiry was within 1 s.

@@ -14,10 +14,17 @@ arrived later, or if the pool is deleted.
 
 **Cost.** It also rejects a host or rack whose daemons were all replaced one by one.
 
-**Open.** A removal and a creation that both fall between the last check and the commit are missed, because
-`if_changes_hash` covers only the written keys. Closing that needs removal marks for daemons, hosts and racks in the module,
-which was not attempted.
+**Between the last check and the commit.** `if_changes_hash` covers only the written keys. Such an `undo` now also has the
+leader's `if_no_conflict_after`, and repeats its checks after a conflict. For a batch with `if_changes_hash`, only
+`daemon.remove`, `daemon.update` and `host.move` conflict: with the whole list of `order_conditions.h`, constant writes of other
+attributes made it fail after 30 s. That remains so before the finalization. A command without effect that has the daemon's
+`if_version` was rejected, because each later `undo` would count it as a change of the daemon. From the first such `undo` on, that
+leader makes eleven substring searches in each command.
 
-**Test.** `test_record_is_not_restored_for_a_reused_id_or_name` and `test_record_of_a_deleted_pool_is_rejected` in
-`tests/integration/test_undo_exactness.py`. The expected failure is
-`test_daemon_id_that_is_reused_after_the_last_check_gets_no_attribute`.
+**Test.** `test_record_is_not_restored_for_a_reused_id_or_name`, `test_record_of_a_deleted_pool_is_rejected`,
+`test_daemon_id_that_is_reused_after_the_last_check_gets_no_attribute` and the two after it, in
+`tests/integration/test_undo_exactness.py`.
+
+An independent model raced `undo` with a removal and a creation 70 times each before and after the finalization, with no wrong
+record after the second fix, and tried eight kinds of later commands. One that repeats the host or the rack of a scope's only
+daemon is rejected needlessly.

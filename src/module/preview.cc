@@ -5,6 +5,8 @@
 #include <set>
 
 #include "base/section.h"
+#include "map/fence_commits.h"
+#include "map/keys.h"
 #include "map/placement.h"
 #include "map/placement_filter.h"
 #include "map/record_json.h"
@@ -193,6 +195,22 @@ class MovementCounter {
   std::map<PoolId, std::set<uint32_t>> overridden_pgs_;  // The override, or a daemon in it, changed.
 };
 
+// `undo` needs the delay of a removed fence also after the audit trail has trimmed its `blocklist.confirm`.
+void write_fence_commits(map::JsonWriter& writer, const Transaction& transaction) {
+  const auto is_fence = [](const Transaction::Change& change) { return change.key.starts_with(map::kBlocklistPrefix); };
+  if (std::ranges::none_of(transaction.get_changes(), is_fence)) return;
+  const auto* commits = map::find_decoded<fb::FenceCommits>(transaction, map::kFenceCommitsKey);
+  if (commits == nullptr || commits->ranges() == nullptr) return;
+  writer.write_key("fence_commits").begin_array();
+  for (const fb::CommitRange* range : *commits->ranges()) {
+    writer.begin_object();
+    writer.write_field("last_version", range->last_version());
+    writer.write_field("delay_ms", range->delay_ms());
+    writer.end_object();
+  }
+  writer.end_array();
+}
+
 }  // namespace
 
 Status write_preview(const Transaction& transaction, bool is_batch) {
@@ -210,7 +228,10 @@ Status write_preview(const Transaction& transaction, bool is_batch) {
   }
   writer.end_array();
   writer.write_field("change_count", change_count);
-  if (is_batch) writer.write_field("changes_hash", compute_changes_hash(transaction));
+  if (is_batch) {
+    writer.write_field("changes_hash", compute_changes_hash(transaction));
+    write_fence_commits(writer, transaction);
+  }
   write_deleted_overrides(writer, transaction);
   RETURN_IF_ERROR(MovementCounter(transaction, previous_records).write_counts(writer));
   writer.end_object();

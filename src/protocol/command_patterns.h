@@ -51,6 +51,16 @@ inline bool may_change_dependencies(std::string_view body) {
                                     "pool.update\"", "daemon.update\"", "daemon.remove\"", "host.move\""});
 }
 
+// Whether `body` may remove a daemon, or the last daemon of a host or a rack.
+inline bool may_vacate_scope(std::string_view body) {
+  return may_contain_pattern(body, {"daemon.remove\"", "daemon.update\"", "host.move\""});
+}
+
+// For the `body` of a batch of `undo`, which appends that field after `commands`.
+inline bool has_changes_hash(std::string_view body) {
+  return body.find("\"if_changes_hash\":", body.rfind(']')) != std::string_view::npos;
+}
+
 // For the `body` of a batch of `import`, which appends that field after `commands`.
 inline bool has_checkpoint(std::string_view body) {
   return body.find("\"checkpoint\":", body.rfind(']')) != std::string_view::npos;

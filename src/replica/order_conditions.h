@@ -20,6 +20,7 @@ class OrderConditions {
   // Tracking starts at the first condition, so every command up to this index counts as a conflict.
   std::optional<uint64_t> untracked_index_;
   uint64_t last_dependency_index_ = 0;
+  uint64_t last_vacating_index_ = 0;
   uint64_t last_unnumbered_import_index_ = 0;
   std::array<uint64_t, 256> last_import_indexes_{};  // By `import_number` modulo the size.
 };

@@ -108,10 +108,13 @@ def test_undo_of_the_removal_of_a_delayed_fence_restores_its_ttl(create_cluster,
     assert restart_time + TTL_S - time.monotonic() <= remaining_s <= TTL_S + 1
 
 
-@mark_known_issue("only the audit trail shows the delay of a fence's commit")
 def test_undo_restores_the_ttl_of_a_delayed_fence_whose_command_is_trimmed(create_cluster):
     cluster = create_cluster(member_count=3, settings={"replica": {"retained_results": 50}})
     leader, restart_time = commit_delayed_fence(cluster, ttl_s=3600)
+    wait_until(lambda: "blocklist.confirm" in str(leader.get("/v1/commands").json), "the confirmation")
+    ordinary_fence = {"client": "ordinary", "instance_id": "7"}
+    cluster.apply_command({"type": "blocklist.add", "ttl_seconds": 3600} | ordinary_fence)
+    wait_until(lambda: str(leader.get("/v1/commands").json).count("blocklist.confirm") == 2, "the next confirmation")
 
     def apply_until_trimmed():
         for _ in range(20):
@@ -119,8 +122,16 @@ def test_undo_restores_the_ttl_of_a_delayed_fence_whose_command_is_trimmed(creat
         return "blocklist.add" not in str(leader.get("/v1/commands").json)
 
     wait_until(apply_until_trimmed, "the trimming of the fence's command")
-    log_index = cluster.apply_command({"type": "blocklist.remove", "client": "vm", "instance_id": "7"})["log_index"]
-    Clustermapctl(cluster).run_command(f"undo {log_index} --yes --member {leader.address}")
-    (fence,) = leader.get("/v1/blocklist?consistency=linearizable").json["items"]
-    remaining_s = fence["expires_at_ms"] / 1000 - time.time()
-    check_promise(remaining_s >= restart_time + 3600 - time.monotonic(), "the outage counted against the TTL")
+
+    def read_expiry_s(client_name):
+        (fence,) = leader.get(f"/v1/blocklist?client={client_name}&consistency=linearizable").json["items"]
+        return fence["expires_at_ms"] / 1000
+
+    ordinary_expiry_s = read_expiry_s("ordinary")
+    for client_name in ("vm", "ordinary"):
+        removal = {"type": "blocklist.remove", "client": client_name, "instance_id": "7"}
+        log_index = cluster.apply_command(removal)["log_index"]
+        undo_time = time.monotonic()
+        Clustermapctl(cluster).run_command(f"undo {log_index} --yes --member {leader.address}")
+    assert read_expiry_s("vm") - time.time() >= restart_time + 3600 - time.monotonic()
+    assert 0 <= read_expiry_s("ordinary") - ordinary_expiry_s <= time.monotonic() - undo_time + 1

@@ -25,7 +25,7 @@ from test_repair import create_host_daemon, delete_record, list_host_daemon_ids
 from test_restore_restrictions import block_token_file
 from test_restricted_authority import AGENT_PUBLIC_KEY, connect_as_agent, enroll_agent, is_daemon_up, make_session
 from test_snapshot_transfer import send_batch, start_behind_links
-from test_undo_exactness import apply_alone
+from test_undo_exactness import apply_alone, check_undo_is_rejected
 
 OLD_RECORDING_INTERVAL_S = 0.2
 
@@ -116,6 +116,15 @@ def test_undo_repeats_its_checks_after_a_command_that_does_not_affect_it(cluster
     monkeypatch.setattr(writes, "submit_and_wait", submit_after_attribute)
     result = undo.undo_command(parse_for_first_member(cluster, monkeypatch, f"undo {log_index} --yes"))
     assert (result["status"], scopes) == ("applied", [])
+
+
+def test_undo_restores_no_attribute_for_an_id_that_is_reused_after_its_dry_run(cluster, monkeypatch):
+    ctl = Clustermapctl(cluster)
+    creation = "daemon create 0 --host host0 --rack rack0 --weight 1"
+    ctl.run_command(creation)
+    apply_alone(ctl, "attribute set daemon:0 serial 7")
+    log_index = apply_alone(ctl, "attribute remove daemon:0 serial")
+    check_undo_is_rejected(ctl, monkeypatch, log_index, "submit_and_wait", ["daemon remove 0 --yes", creation])
 
 
 def test_delayed_batch_of_an_import_overwrites_no_later_value(upgrading_cluster, tmp_path, monkeypatch):

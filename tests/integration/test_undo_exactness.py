@@ -322,10 +322,40 @@ def test_record_of_a_deleted_pool_is_rejected(ctl, pool_name, creation, removal)
     assert "has been deleted" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="if_changes_hash covers only the written keys")
 def test_daemon_id_that_is_reused_after_the_last_check_gets_no_attribute(ctl, monkeypatch):
     creation = "daemon create 70 --host host70 --rack rack0 --weight 1"
     ctl.run_command(creation)
     apply_alone(ctl, "attribute set daemon:70 serial 7")
     log_index = apply_alone(ctl, "attribute remove daemon:70 serial")
     check_undo_is_rejected(ctl, monkeypatch, log_index, "submit_and_wait", ["daemon remove 70 --yes", creation])
+
+
+def test_host_that_is_vacated_after_the_last_check_gets_no_flag(ctl, monkeypatch):
+    ctl.run_command("daemon create 71 --host host71 --rack rack0 --weight 1")
+    apply_alone(ctl, "flag set noin host:host71")
+    log_index = apply_alone(ctl, "flag unset noin host:host71")
+    commands = ["daemon update 71 --host host72", "daemon create 72 --host host71 --rack rack0 --weight 1"]
+    check_undo_is_rejected(ctl, monkeypatch, log_index, "submit_and_wait", commands)
+
+
+def test_constant_writes_of_other_attributes_do_not_prevent_an_undo(ctl, monkeypatch):
+    apply_alone(ctl, "attribute set daemon:1 serial 7")
+    log_index = apply_alone(ctl, "attribute remove daemon:1 serial")
+    submit_and_wait = writes.submit_and_wait
+
+    def submit_after_a_write(*arguments):
+        ctl.cluster.apply_command({"type": "attribute.set", "scope": "daemon:2", "key": "serial", "value": "8"})
+        return submit_and_wait(*arguments)
+
+    monkeypatch.setattr(writes, "submit_and_wait", submit_after_a_write)
+    monkeypatch.setenv("CLUSTERMAP_CONFIG", str(ctl.cluster.client_config_file))
+    undo.undo_command(parse_command_line(f"undo {log_index} --yes".split()))
+    assert ctl.get_json("attribute list --scope daemon:1")["items"]
+
+
+def test_move_of_a_host_is_undone_with_the_flag_of_its_new_rack(ctl):
+    ctl.run_command("daemon create 73 --host host73 --rack rack73 --weight 1")
+    ctl.run_command("flag set noin rack:rack73")
+    log_index = apply_alone(ctl, "host move host73 rack74")
+    apply_alone(ctl, f"undo {apply_alone(ctl, f'undo {log_index} --yes')} --yes")
+    assert ctl.get_json("daemon show 73")["item"]["rack"] == "rack74"

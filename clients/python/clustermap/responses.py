@@ -207,6 +207,11 @@ class Change(TypedDict):
     previous_item: NotRequired[dict[str, Any] | None]
 
 
+class FenceCommit(TypedDict):
+    last_version: int
+    delay_ms: int
+
+
 class Preview(State):
     status: Literal["dry_run"]
     request_id: str
@@ -217,6 +222,7 @@ class Preview(State):
     moved_pg_count: NotRequired[int]
     moved_pg_count_is_estimate: NotRequired[bool]
     changes_hash: NotRequired[int]
+    fence_commits: NotRequired[list[FenceCommit]]
     error: NotRequired[Error]
 
 

@@ -1,5 +1,7 @@
 """Finds the time by which an outage has delayed a fence's commit, from which its TTL counts."""
 
+from typing import Any
+
 from clustermap import Client
 from clustermapctl import epochs
 from clustermapctl.undo_plan import parse_commands
@@ -24,16 +26,21 @@ def _read_confirmation_delay_ms(client: Client, version: int, end_index: int) ->
     return None
 
 
-def read_commit_delay_ms(client: Client, version: int, end_index: int) -> int:
+def read_commit_delay_ms(client: Client, version: int, end_index: int, fence_commits: list[Any]) -> int:
     """For the fence that had `version` until the command at `end_index`, and a module that confirms fences.
 
-    Returns an upper bound, or 0 if the delay is ordinary or the audit trail no longer has the fence's command.
+    Returns an upper bound, or 0 if the delay is ordinary. `fence_commits`, of a dry run, has merged ranges, so it
+    applies only if the audit trail no longer has the fence's command.
     """
-    if (addition := epochs.find_result(client, version)) is None:
-        return 0
-    if (delay_ms := _read_confirmation_delay_ms(client, version, end_index)) is None:
+    addition = epochs.find_result(client, version)
+    delay_ms = _read_confirmation_delay_ms(client, version, end_index) if addition else None
+    if delay_ms is None:
         # The module of release 0.4 stores no TTL, so its fences end at `expires_at_ms` and get no confirmation.
         if version <= client.read_json("/v1/upgrade").get("checkpoint_start_index", 0):
             return 0
-        delay_ms = (epochs.find_result(client, end_index) or addition)["timestamp_ms"] - addition["timestamp_ms"]
+        if addition:
+            end_time_ms = (epochs.find_result(client, end_index) or addition)["timestamp_ms"]
+            delay_ms = int(end_time_ms - addition["timestamp_ms"])
+        else:
+            delay_ms = int(next((item["delay_ms"] for item in fence_commits if item["last_version"] >= version), 0))
     return delay_ms if delay_ms > _MAX_ORDINARY_DELAY_MS else 0

@@ -14,7 +14,7 @@ from clustermapctl.order_condition import OrderConflictError
 from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
 from clustermapctl.record_names import RECORD_KINDS, format_changed_name
 from clustermapctl.undo_plan import UndoPlan, list_renamed_targets, list_targets, parse_visible_commands, plan_undo
-from clustermapctl.undo_references import TopologyChanges
+from clustermapctl.undo_references import TopologyChanges, list_topology_references
 from clustermapctl.undo_result import check_restored_items, correct_fence_ttls
 
 _CREDENTIAL_TYPES = ("agent.add", "client.grant", "relay.add")
@@ -63,16 +63,19 @@ def _wait_for_later_reports(client: Client, log_index: int, commands: list[Any])
     names = {command["name"] for command in commands if command["type"] == "pool.delete"}
     if not names or not _has_booted_daemon(client):
         return
+    # A daemon writes without a grant, so the first wait is unconditional. A grant during a wait repeats it.
+    has_waited = False
     while True:
         results = epochs.iterate_results(client, log_index + 1)
-        if not (indexes := [result["log_index"] for result in results if _may_grant_pools(client, result, names)]):
+        indexes = [result["log_index"] for result in results if _may_grant_pools(client, result, names)]
+        if has_waited and not indexes:
             return
-        log_index = indexes[-1]
+        log_index, has_waited = max(indexes, default=log_index), True
         _check_pools_empty(client, commands)
         for name in names & _read_pool_ids(client).keys():
             if client.read_json("/v1/clients", {"pool": name, "limit": 1, "consistency": "linearizable"})["items"]:
                 raise _make_rejection("unsafe_change", f"clients have grants for pool {name}; pass --force to proceed")
-        output.print_diagnostic(f"waiting {_REPORT_LIFETIME_S} s for status reports that follow the pool's last grant")
+        output.print_diagnostic(f"waiting {_REPORT_LIFETIME_S} s for status reports that follow every earlier write")
         deadline = time.monotonic() + _REPORT_LIFETIME_S
         while time.monotonic() < deadline:
             time.sleep(_REPORT_POLL_INTERVAL_S)
@@ -186,7 +189,7 @@ def _check_pool_ids(client: Client, commands: list[Any], planned_ids: dict[str, 
 def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]) -> tuple[Any, int | None]:
     """Returns the command, with the conditions under which the checks still hold when it is applied.
 
-    The second value is None, or the log index from which the leader must check in place of the module.
+    The second value is None, or the log index from which the leader must check what the module cannot.
     """
     client, options = invocation.client, invocation.options
     _check_pools_exist(plan.commands)
@@ -203,14 +206,19 @@ def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]
     @functools.cache
     def get_commit_delay_ms(version: int) -> int:
         # The module of release 0.4, whose preview has no hash, ends every fence at its `expires_at_ms`.
-        return read_commit_delay_ms(client, version, options.log_index) if "changes_hash" in preview else 0
+        if "changes_hash" not in preview:
+            return 0
+        return read_commit_delay_ms(client, version, options.log_index, preview.get("fence_commits", []))
 
     correct_fence_ttls(plan, preview, get_commit_delay_ms)
+    # Neither `if_version` nor the hash covers the daemons, hosts and racks to which the written records refer.
+    has_references = bool(list_topology_references(plan.commands))
     if "changes_hash" in preview:
-        return {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}, None
+        batch = {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}
+        return batch, checked_index if has_references else None
     # The module of release 0.4 has no such condition.
     has_dependencies = list_targets(plan.commands) & RECORD_KINDS.keys() or _list_pool_names(plan.commands)
-    return writes.combine_commands(plan.commands), checked_index if has_dependencies else None
+    return writes.combine_commands(plan.commands), checked_index if has_dependencies or has_references else None
 
 
 def _omit_variable_fields(commands: list[Any]) -> list[Any]:
@@ -246,7 +254,8 @@ def undo_command(invocation: Invocation) -> Any:
                     _wait_for_later_reports(invocation.client, options.log_index, plan.commands)
                 deadline = time.monotonic() + _CONFLICT_TIMEOUT_S
             if time.monotonic() >= deadline:
-                message = f"other commands conflicted for {_CONFLICT_TIMEOUT_S} s; repeat it after `upgrade finalize`"
+                message = f"other commands conflicted for {_CONFLICT_TIMEOUT_S} s; repeat it after them"
+                message += ", or in an upgrade after `upgrade finalize`"
                 raise _make_rejection("version_mismatch", message)
             command, checked_index = _check_plan(invocation, plan, pool_ids)
         except RejectedError:

@@ -291,8 +291,10 @@ def plan_undo(client: Client, log_index: int) -> UndoPlan:
         raise UsageError(f"command {log_index} combines host.move with other changes of daemons")
     previous_daemons = [change["previous_item"] for change in changes if change["kind"] == "daemon"]
     racks = {daemon["host"]: daemon["rack"] for daemon in previous_daemons if daemon and daemon["host"] in moved_hosts}
-    plan = [{"type": "host.move", "host": host, "rack": rack, "if_version": log_index} for host, rack in racks.items()]
-    plan += [command for change in changes for command in _invert_change(change, bool(racks))]
+    # A move deletes the flags of a vacated rack, so it follows their removal.
+    plan = [command for change in changes if not _get_order(change) for command in _invert_change(change, bool(racks))]
+    plan += [{"type": "host.move", "host": host, "rack": rack, "if_version": log_index} for host, rack in racks.items()]
+    plan += [command for change in changes if _get_order(change) for command in _invert_change(change, bool(racks))]
     if not plan:
         raise UsageError(f"command {log_index} changed no record that a command can restore")
     # The other commands use the current names of the pools.

@@ -8,6 +8,14 @@ from clustermapctl.record_names import format_record_name
 _SCOPED_WRITE_TYPES = ("attribute.set", "flag.set", "maintenance.enter")
 
 
+def list_topology_references(commands: list[Any]) -> list[str]:
+    """Returns the scopes of the daemons, hosts and racks for which `commands` write a dependent record."""
+    scopes = {command.get("scope", "") for command in commands if command["type"] in _SCOPED_WRITE_TYPES}
+    overrides = [command for command in commands if command["type"] == "override.set"]
+    scopes |= {f"daemon:{daemon_id}" for command in overrides for daemon_id in command["daemons"]}
+    return sorted(scope for scope in scopes if scope.startswith(("daemon:", "host:", "rack:")))
+
+
 class TopologyChanges:
     """Collects the later commands that can have changed what an id or a name refers to."""
 
@@ -34,10 +42,8 @@ class TopologyChanges:
 
     def list_replaced_references(self, client: Client, commands: list[Any]) -> list[str]:
         """Returns the daemons, hosts and racks in `commands` that may not be those of the reverted command."""
-        scopes = {command.get("scope", "") for command in commands if command["type"] in _SCOPED_WRITE_TYPES}
-        overrides = [command for command in commands if command["type"] == "override.set"]
-        scopes |= {f"daemon:{daemon_id}" for command in overrides for daemon_id in command["daemons"]}
-        return [scope.replace(":", " ", 1) for scope in sorted(scopes) if self._is_replaced(client, scope)]
+        scopes = list_topology_references(commands)
+        return [scope.replace(":", " ", 1) for scope in scopes if self._is_replaced(client, scope)]
 
     def _is_replaced(self, client: Client, scope: str) -> bool:
         kind, _, name = scope.partition(":")
@@ -45,7 +51,7 @@ class TopologyChanges:
             return f"daemon {name}" in self._recreated_names
         added_names = self._recreated_names | self._rehosted_names | (self._reracked_names if kind == "rack" else set())
         moved_hosts = self._moved_hosts if kind == "rack" else set()
-        if kind not in ("host", "rack") or not (added_names or moved_hosts):
+        if not (added_names or moved_hosts):
             return False
         # A host or a rack ends with its last daemon. The service rejects a write to one that does not exist.
         daemons = client.read_list("/v1/daemons", {kind: name, "consistency": "linearizable"})["items"]
