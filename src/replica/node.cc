@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/revocation.h"
+#include "base/system_keys.h"
 #include "protocol/past_epoch.h"
 #include "replica/sync_monitor.h"
 
@@ -43,6 +44,11 @@ bool may_change_access(const Installation& installation) {
                              [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); });
 }
 
+bool changes_token(const Installation& installation) {
+  return std::ranges::any_of(installation.write_set.writes(),
+                             [](const pb::Write& write) { return write.key().starts_with(kTokenKeyPrefix); });
+}
+
 }  // namespace
 
 Node::Node(NodeOptions options, store::Database& database, Host& host)
@@ -65,6 +71,7 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
       ballot_(core_->get_ballot()),
       elected_ballot_(ballot_) {
   store_.get_history().set_page_time_limit(options_.settings.page_time_limit);
+  credential_change_index_ = store_.get_state().installed_command_index();
   if (const auto row = database.find_row(store::Table::kState, kMajorityRecordedIndexKey))
     majority_recorded_index_ = store::decode_number(*row);
 }
@@ -224,6 +231,7 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
   store_.install_snapshot(std::move(completion.snapshot));
   is_state_changed_ = true;
   ++access_version_;
+  credential_change_index_ = store_.get_state().installed_command_index();
   sequencer_.reload_state();
   last_accepted_entry_.reset();
   host_.reload_records();
@@ -402,6 +410,8 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
   // A correct leader proposes no results that the sequencer must ignore.
   CHECK_INVARIANT(installation != nullptr || entry.payload().empty() || Sequencer::holds_commands(entry));
   if (installation == nullptr) return;
+  if (may_change_access(*installation) || changes_token(*installation))
+    credential_change_index_ = store_.get_state().installed_command_index();
   command_runner_.handle_installation(*installation);
   for (const pb::CommandResult& result : installation->block.results()) {
     if (result.error().code() == ErrorCode::kFuelUnderestimated) continue;

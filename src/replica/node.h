@@ -75,6 +75,8 @@ class Node {
   bool has_unresolved_commands() const { return sequencer_.get_accepted_index() > sequencer_.get_installed_index(); }
   // Increases whenever the members or the revocation records may have changed.
   uint64_t get_access_version() const { return access_version_; }
+  // No installed command after this index has changed a token, a revocation record or the members.
+  CommandIndex get_credential_change_index() const { return credential_change_index_; }
   pb::ReplicaStatus get_status() const;
   const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
     return (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_).get_state();
@@ -171,6 +173,7 @@ class Node {
   Duration next_disk_probe_time_{};
   bool is_state_changed_ = false;
   uint64_t access_version_ = 0;
+  CommandIndex credential_change_index_ = 0;
   std::optional<std::string> storage_failure_;
   paxos::LogIndex released_index_ = 0;
   paxos::EntryPointer

@@ -48,15 +48,17 @@ void RevocationGate::submit_commands(pb::ReplicaRequest::Submit submit, SubmitHa
     return submit.commands(index).kind() == pb::Command::REMOVE_MEMBER &&
            submit.commands(index).member_id() == member_id_;
   });
+  const bool is_cancellation = std::ranges::all_of(
+      answer_indexes, [&](int index) { return submit.commands(index).kind() == pb::Command::CANCEL; });
   if (!answer_indexes.empty()) {
-    on_reply = std::bind_front(&RevocationGate::delay_reply, this, std::move(on_reply), is_own_removal,
+    on_reply = std::bind_front(&RevocationGate::delay_reply, this, std::move(on_reply), is_own_removal, is_cancellation,
                                std::move(answer_indexes));
   }
   node_.submit_commands(std::move(submit), std::move(on_reply));
 }
 
-void RevocationGate::delay_reply(const SubmitHandler& on_reply, bool is_own_removal, std::vector<int> answer_indexes,
-                                 pb::ReplicaEvent::SubmitReply reply) {
+void RevocationGate::delay_reply(const SubmitHandler& on_reply, bool is_own_removal, bool is_cancellation,
+                                 std::vector<int> answer_indexes, pb::ReplicaEvent::SubmitReply reply) {
   std::erase_if(answer_indexes,
                 [&](int index) { return index >= reply.answers_size() || !is_applied(reply.answers(index)); });
   uint64_t command_index = 0;
@@ -66,9 +68,12 @@ void RevocationGate::delay_reply(const SubmitHandler& on_reply, bool is_own_remo
     epoch = std::max(epoch, reply.answers(index).result().epoch());
   }
   if (command_index == 0) return on_reply(std::move(reply));
-  revocations_.require_index(command_index);
+  if (!is_cancellation && command_index > node_.get_majority_recorded_index())
+    revocations_.require_index(command_index);
   delayed_replies_.push_back({std::move(reply), on_reply, std::move(answer_indexes), command_index, epoch,
-                              is_own_removal, net::Clock::now() + kRecordingTimeout + node_.get_slow_disk_margin()});
+                              is_own_removal, is_cancellation,
+                              net::Clock::now() + kRecordingTimeout + node_.get_slow_disk_margin()});
+  if (is_cancellation) delayed_replies_.back().next_request_time = net::Clock::now() + kRequestInterval;
 }
 
 bool RevocationGate::try_handle_message(MemberId sender_id, const pb::PeerMessage& message) {
@@ -160,12 +165,22 @@ void RevocationGate::confirm_other_releases(DelayedReply& delayed, net::Clock::t
   }
 }
 
+void RevocationGate::lower_cancellation_index(DelayedReply& delayed, net::Clock::time_point now) const {
+  if (!delayed.is_cancellation || node_.get_store().get_state().installed_command_index() < delayed.command_index)
+    return;
+  delayed.is_cancellation = false;
+  delayed.command_index = std::min(delayed.command_index, node_.get_credential_change_index());
+  delayed.next_request_time = now;
+}
+
 void RevocationGate::collect_confirmations(DelayedReply& delayed, net::Clock::time_point now) {
+  lower_cancellation_index(delayed, now);
   if (now >= delayed.next_request_time) confirm_other_releases(delayed, now);
   if (revocations_.get_recorded_index() >= delayed.command_index) delayed.confirmed_ids.insert(member_id_);
   const auto is_confirmed = [&](MemberId id) { return delayed.confirmed_ids.contains(id); };
   pb::PeerMessage message;
-  if (paxos::has_majority(node_.get_core().get_configuration(), is_confirmed)) {
+  if (delayed.command_index <= node_.get_majority_recorded_index() ||
+      paxos::has_majority(node_.get_core().get_configuration(), is_confirmed)) {
     delayed.answer_indexes.clear();
     raise_majority_index(delayed.command_index);
     delayed.batch_sequence = node_.get_majority_index_sequence();
@@ -174,6 +189,7 @@ void RevocationGate::collect_confirmations(DelayedReply& delayed, net::Clock::ti
     for (const pb::PaxosMember& peer : node_.get_core().get_peers()) peers_.send_message(peer.id(), message);
   } else if (now >= delayed.next_request_time) {
     delayed.next_request_time = now + kRequestInterval;
+    revocations_.require_index(delayed.command_index);
     message.set_index_to_record(delayed.command_index);
     for (const pb::PaxosMember& peer : node_.get_core().get_peers()) {
       if (is_confirmed(peer.id())) continue;

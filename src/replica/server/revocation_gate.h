@@ -31,6 +31,7 @@ class RevocationGate {
     CommandIndex command_index;
     uint64_t epoch;
     bool is_own_removal;
+    bool is_cancellation;  // Until lower_cancellation_index() has replaced `command_index`.
     net::Clock::time_point deadline;
     net::Clock::time_point next_request_time{};
     std::set<MemberId> confirmed_ids{};
@@ -40,13 +41,15 @@ class RevocationGate {
     std::map<MemberId, net::Clock::time_point> refusal_times{};  // Of the first refusal by each member of release 0.4.
   };
 
-  void delay_reply(const SubmitHandler& on_reply, bool is_own_removal, std::vector<int> answer_indexes,
-                   pb::ReplicaEvent::SubmitReply reply);
+  void delay_reply(const SubmitHandler& on_reply, bool is_own_removal, bool is_cancellation,
+                   std::vector<int> answer_indexes, pb::ReplicaEvent::SubmitReply reply);
   // A member that another one has not told asks for itself, because it may have to answer a retry without quorum.
   void confirm_required_index();
   void raise_majority_index(CommandIndex command_index);
   void confirm_index(MemberId sender_id, CommandIndex recorded_index);
   void handle_refusal(MemberId sender_id, const pb::PeerMessage& message);
+  // An answer does not show whether the cancelled command is a revocation, but its installation does.
+  void lower_cancellation_index(DelayedReply& delayed, net::Clock::time_point now) const;
   void collect_confirmations(DelayedReply& delayed, net::Clock::time_point now);
   void confirm_other_releases(DelayedReply& delayed, net::Clock::time_point now) const;
   // Returns true once it has called the handler.
