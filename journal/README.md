@@ -105,6 +105,7 @@ names the last commit that changed its substance.
 ## Tests and measurement
 
 - [Making the simulation find bugs](simulation.md)
+- [The fixes of 0.4's bugs under varied reproductions](fixes-under-varied-reproductions.md)
 - [Whether the regression tests fail without their fixes](regression-tests-against-0.4.md)
 - [The fault test](fault-test.md)
 - [Checking freshness, clocks and agents in the fault test](freshness-fault-test.md)
