@@ -123,6 +123,7 @@ names the last commit that changed its substance.
 One file for each: who found it, how it showed, its cause, its fix or the failed attempts, and its test.
 
 - [600 failure reports made five epochs](five-failure-epochs.md)
+- [A PG of the example store never peered after a long wait](store-current-interval-was-trimmed.md)
 - [A backward step of the clock admitted an expired token](clock-step-admitted-an-expired-token.md)
 - [A bare majority takes no write over a link of 30 kB/s](repeated-chunks-on-a-slow-link.md)
 - [A barrier counted daemons that could not stop a lost process](barrier-counted-daemons-without-lost-epoch.md)
@@ -202,6 +203,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A member with a new disk ignored its updated config.toml](empty-member-ignored-its-updated-config.md)
 - [A member without a store crash-looped on a full disk](no-space-for-a-new-store.md)
 - [A member without quorum denied a valid token](stale-node-denied-a-credential.md)
+- [A move by copy ended the quorum while one member was down](move-by-copy-ended-the-quorum.md)
 - [A moved member that had booted kept its old certificate](moved-member-kept-its-old-certificate.md)
 - [A new import counted its own batches as resumed](new-import-counted-as-resumed.md)
 - [A new leader booted isolated daemons](new-leader-booted-isolated-daemons.md)
@@ -231,6 +233,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A relay of 0.4 hid the age of a notice](old-relay-hid-the-age-of-a-notice.md)
 - [A relay offered an older epoch after a power loss](older-epoch-after-power-loss.md)
 - [A removed daemon kept serving by peering](denied-daemon-kept-serving.md)
+- [A repair left the indexes and totals of a deleted record](repair-left-stale-indexes.md)
 - [A repeated `undo` reported an applied request as rejected](undo-reported-applied-as-rejected.md)
 - [A repeated import applied earlier batches again](import-applied-batches-again.md)
 - [A repeated restore deleted a recreated credential](restore-deleted-a-recreated-credential.md)
@@ -245,20 +248,24 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
 - [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
 - [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
+- [A restore denied the restoring member's own key](restore-denied-its-own-key.md)
 - [A restore did not check its records](restore-did-not-check-records.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
 - [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
 - [A restore dropped the owner of a revoked client's fences](restore-dropped-fence-owner.md)
 - [A restore from a cache dropped the protection of clients](restore-dropped-client-ownership.md)
 - [A restore from before a split aborted the example store's daemons](store-restore-before-split.md)
+- [A restore hides a lower `min_size` from daemons that were cut off](store-restore-gap-hides-min-size.md)
 - [A restore ignored the end of a survivor's log](restore-ignored-the-log-tail.md)
 - [A restore ignored the other branch of a record that both had changed](restore-ignored-the-other-branch.md)
 - [A restore ignored the revocation of a credential that came from a cache](restore-ignored-revocations-of-cached-copies.md)
 - [A restore miscorrected a log entry](restore-miscorrected-a-log-entry.md)
 - [A restore misjudged the history of a cache](restore-misjudged-the-history-of-a-cache.md)
+- [A restore omitted the member that had replaced another](restore-omitted-a-new-member.md)
 - [A restore readmitted a removed member](restore-readmitted-a-removed-member.md)
 - [A restore repeats a revocation that a cache's history had superseded](restore-repeats-a-revocation-after-a-cache.md)
 - [A restore repeats the deletion that an earlier restore's cache showed](restore-repeats-a-cached-deletion.md)
+- [A restore revived a daemon's key that a preferred cache had replaced](restore-revived-a-key-after-a-preferred-cache.md)
 - [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
 - [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
 - [A restore took an inherited absence for a new deletion](restore-took-an-inherited-absence-for-a-deletion.md)
@@ -279,6 +286,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A role that hung after its event loop was not restarted](role-hung-after-its-event-loop.md)
 - [A rollback to 0.4 lifts the restriction of an enroller's agent](rollback-ignores-session-proofs.md)
 - [A scan ended without an error at a damaged block](scan-ended-at-damaged-block.md)
+- [A second restore dropped a fence that had been repeated after the first (partly open)](second-restore-dropped-a-repeated-fence.md)
 - [A short pause refused every token with an expiry](short-pause-refused-valid-tokens.md)
 - [A signal during a start disabled the cached map](signal-during-cached-start.md)
 - [A silent relay process counted as having no subscribers](silent-relay-counted-as-empty.md)
@@ -299,6 +307,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A trial ran the application's `pthread_atfork` handlers](trial-runs-fork-handlers.md)
 - [A voter that downloaded a snapshot blocked a removal](downloading-voter-blocked-a-removal.md)
 - [After a leader change, `daemon drain` skipped its capacity limit](drain-skipped-capacity-after-failover.md)
+- [After a restore, the example store took an added daemon's new disk for an answer](store-added-daemon-with-a-replaced-disk.md)
 - [After a write error, an idle cache stayed empty](cache-after-write-error.md)
 - [An acting set stayed longer than a lowered size](acting-set-longer-than-size.md)
 - [An agent kept the credential of a removed standby](agent-kept-credential-of-removed-standby.md)
@@ -316,11 +325,13 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An empty sender was recorded as the origin of a snapshot](empty-sender-became-import-origin.md)
 - [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
 - [An epoch from `published.bin` hid the history](recovered-epoch-hid-the-history.md)
+- [An idle cluster keeps the timeouts of slow disks](slow-disk-margin-outlasts-idle-time.md)
 - [An idle cluster with slow disks refused key denials and removals](slow-disks-refused-key-denial.md)
 - [An ignored status report left the earlier one in force](delayed-status-report-left-earlier-one.md)
 - [An import resumed, or deleted, the progress of another file from its path](import-resumed-another-file.md)
 - [An import that is resumed across a finalization repeats batches](import-resumed-across-a-finalization.md)
 - [An import that the tool of 0.4 started after the finalization was applied again](import-by-the-old-tool-after-a-finalization.md)
+- [An import with an edited line granted a revoked client again](edited-import-restored-a-client.md)
 - [An import with another token repeated an interrupted batch](import-repeated-an-interrupted-batch.md)
 - [An inactive PG cleared its pool's quota flag](inactive-pg-cleared-quota-flag.md)
 - [An interrupted `token rotate` lost the new secret](interrupted-rotation-lost-secret.md)
@@ -333,6 +344,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An outage of the receiver replaced a healthy snapshot sender](outage-replaced-a-healthy-snapshot-sender.md)
 - [An update hid a change of the subscriber's sections](changed-sections-without-gap.md)
 - [An upgraded member with a full file system stopped voting](epoch-file-needed-free-space.md)
+- [An upgraded store confirmed revocations that no majority had recorded](upgraded-store-confirmed-revocations.md)
 - [Any blocked PG failed every barrier](blocked-pg-failed-every-barrier.md)
 - [Any orchestrator could lift the fences of a revoked client](revoked-client-fences-lifted.md)
 - [Barriers failed while most daemons were down and one was marked lost](stopped-majority-blocked-barriers.md)
@@ -340,6 +352,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Before the finalization, a restarted majority waited for the whole history](pending-upgrade-delayed-quorum.md)
 - [Bulk writes let the slowest rack's daemons turn stale](slow-rack-turns-stale.md)
 - [CI upgraded only from release 0.2](ci-upgraded-only-from-0.2.md)
+- [Cancellations and acknowledged revocations waited for a new `tokens.bin`](cancellation-waited-for-the-token-file.md)
 - [Cancelling a thread in `fork()` deadlocked the library](cancelled-fork-deadlocked-the-library.md)
 - [Copies of high-water marks accumulated in shared memory](mark-copies-accumulated.md)
 - [Daemons that hung but sent beacons stayed up](hung-daemons-stayed-up.md)
@@ -350,6 +363,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Equally slow disks refused concurrent writes](slow-disks-refused-concurrent-writes.md)
 - [Evidence survived a change of placement](evidence-ignored-placement.md)
 - [Failed daemons that stayed up counted as copies](failed-daemons-counted-as-copies.md)
+- [Followers deposed a slow leader and could elect no other](slow-followers-deposed-the-leader.md)
 - [Four tests failed on a loaded machine](tests-failed-on-a-loaded-machine.md)
 - [Health showed no `slow_disk` while a majority's disks stalled](stalled-majority-hid-slow-disk.md)
 - [Health was `ok` while a member's relay process hung](silent-member-roles.md)
@@ -393,6 +407,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The check's placements delayed fences and rejected valid pools](placement-check-delayed-fences.md)
 - [The checkpoint of an import blocked it](import-checkpoint-blocked-imports.md)
 - [The example store accepted another daemon's disk](store-exchanged-disks.md)
+- [The example store judged unknown intervals by the current map](store-unknown-intervals-used-the-current-map.md)
 - [The example store read an old value after the replace of a running primary](store-lease-of-replaced-primary.md)
 - [The fault test tolerated what the manual forbids](fault-checks-were-loosened.md)
 - [The fill of a failed host ignored its step limit](fill-of-failed-host-ignored-steps.md)
@@ -414,6 +429,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The reinstalled first member of a grown cluster started a second history](reinstalled-first-member.md)
 - [The rename of a pool changed past epochs](pool-rename-changed-past-epochs.md)
 - [The repetition of an incomplete import restored credentials](incomplete-import-restored-credentials.md)
+- [The replacement of a daemon's disk could register the old key](disk-replacement-reused-the-key-file.md)
 - [The restore runbook copied a link in place of the data](runbook-copied-a-link-to-the-data.md)
 - [The restore runbook repeated fences before replacements](restore-runbook-fenced-before-replacements.md)
 - [The retry of a poison command could be refused forever](repeated-poison-was-refused-forever.md)
@@ -431,6 +447,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The wrong commands waited for tokens.bin](wrong-commands-waited-for-the-token-file.md)
 - [Three commands evaded the guards on the map](commands-evaded-map-guards.md)
 - [Tokens were judged by an uncertain time](token-expiry-by-uncertain-clocks.md)
+- [Trimming outran the example store's search for past intervals](store-trimming-outran-peering.md)
 - [Two false answers of `request_id_reused`](false-request-id-reused.md)
 - [Two faults at once marked healthy racks down](two-faults-marked-healthy-racks-down.md)
 - [Voters with stalled disks counted as responsive](stalled-voters-counted-as-responsive.md)
@@ -455,6 +472,8 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [`undo` deleted a pool that nobody had reported empty](undo-deleted-unreported-pool.md)
 - [`undo` dropped the owner of a fence](undo-dropped-fence-owner.md)
 - [`undo` lifted the restriction of an enroller's agent](undo-lifted-an-agents-restriction.md)
+- [`undo` moved a host before it removed the flag of its rack](undo-moved-a-host-before-its-flag.md)
+- [`undo` restored a record for a reused id or name](undo-wrote-to-a-reused-id.md)
 - [`undo` shortened a fence whose commit an outage had delayed](undo-shortened-a-delayed-fence.md)
 - [`undo` succeeded without restoring a field](undo-did-not-check-its-result.md)
 - [`undo` succeeded without restoring exactly its command](undo-was-inexact.md)
