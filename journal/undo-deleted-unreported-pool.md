@@ -27,3 +27,5 @@ fails without that, and replaces a test that required no wait.
 **Still open.** A daemon's first write to the pool after its last report, during the `undo`. No command stops such a writer, so
 only refusing every unforced `undo` of `pool.create` would cover it. `test_pool_is_kept_if_it_is_written_after_the_wait` is the
 expected failure.
+
+An independent model checked that the replaced test required only the absence of that wait, and that another still covers the deletion.

@@ -21,3 +21,5 @@ that writes a fence now returns the controller's ranges as `fence_commits`, whic
 `test_undo_restores_the_ttl_of_a_delayed_fence_whose_command_is_trimmed`.
 
 An independent model undid removals and extensions of ordinary fences across a leader change, and each expiry was within 1 s.
+
+Another checked that a scoped token gets `fence_commits` only for a batch that it may apply, and can read its source in the audit trail.
