@@ -13,8 +13,14 @@ by host or pool had an empty item.
 **Cost.** Other commands wait for one scan of the map; with 200,000 clients, the whole repair took 0.4 s.
 Between the two commands, one may still fault.
 
-**Limit.** A worker of release 0.4 would compute another result, so nothing is rebuilt while a member runs it, or during a
-finalization. The tool says so, and the finalization or a repetition rebuilds the records.
+**Limit.** A worker of release 0.4 would compute another result, so nothing is rebuilt while a member offers a module
+other than the active one. The tool says so, and the finalization or a repetition rebuilds the records. After a change of
+leader, the tool may warn of a reused request id although the rebuild has applied.
 
-**Test.** `tests/integration/test_repair.py`, and `test_rebuild_after_a_repair_waits_for_every_member_to_be_upgraded` in
-`test_previous_release_known_issues.py`.
+**Independent test.** A model tried undecodable records, killed leaders and mixed clusters, and found two regressions of the first
+condition, which only required one release or an upgraded leader. After a restore of a 0.4 backup on new machines, the members
+interpreted the rebuild: with 400,000 clients, no command applied for 50 s after a restart. And two members that were downgraded without
+a rollback outvoted the leader's result, so the indexes stayed stale without a warning, and health showed `result_diverged`.
+
+**Test.** `tests/integration/test_repair.py`, and `test_rebuild_after_a_repair_waits_for_the_finalization` and
+`test_repair_starts_no_rebuild_after_a_downgrade_without_a_rollback` in `test_previous_release_known_issues.py`.

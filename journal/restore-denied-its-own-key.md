@@ -1,4 +1,4 @@
-# A restore denied the restoring member's own key
+# A restore denied the restoring member's own key (partly open)
 
 **Found by.** A model testing the operator's tools.
 
@@ -13,5 +13,11 @@ was revoked after the backup.
 denied in the result, a restore of several members stops before it changes anything, and asks for a new certificate.
 
 **Cost.** None.
+
+**Independent test.** A model tried denials of a lost history, of a restored one and after a lifting, each shown only by a store, a
+cache or a `revocations.bin`, and the restore kept all of them.
+
+**Open.** A restore that is repeated before the member's first quorum revives the lifted denials of its `revocations.bin`,
+because the first restore has replaced the store beside it. No fix was attempted: ignoring more of that file could drop a denial.
 
 **Test.** `tests/integration/test_restore_denied_keys.py`.

@@ -11,4 +11,6 @@ from release 0.4, a member without quorum answered the retry with 200.
 
 **Cost.** Until then, it answers the retry of a revocation from before its upgrade with 504.
 
+**Independent test.** A model read the change and reran the tests of recorded revocations, and found nothing.
+
 **Test.** `test_upgrade_of_a_member_confirms_no_revocation` in `tests/integration/test_previous_release_known_issues.py`.

@@ -4,8 +4,8 @@
 
 #include "protocol/command.pb.h"
 
-// A REPAIR without writes asks for a rebuild of the module's indexes and totals. Unless a member of an earlier release
-// may compute the result, the leader logs it as a CONTINUE_MIGRATION with this body.
+// A REPAIR without writes asks for a rebuild of the module's indexes and totals. Unless a member offers a module other
+// than the active one, the leader logs it as a CONTINUE_MIGRATION with this body.
 namespace clustermap {
 
 inline constexpr std::string_view kRebuildBody = "rebuild";

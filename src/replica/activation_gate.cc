@@ -79,6 +79,13 @@ bool ActivationGate::is_one_module_offered() const {
   });
 }
 
+bool ActivationGate::is_other_module_offered() const {
+  return std::ranges::any_of(context_.core.get_configuration().members(), [&](const pb::PaxosMember& member) {
+    const std::string& module = context_.members.get_status(member.id()).offered_module();
+    return !module.empty() && module != context_.sequencer.get_active_module();
+  });
+}
+
 void ActivationGate::drop_redundant_module(pb::Command& command) const {
   if (command.kind() != pb::Command::ACTIVATE_MODULE || command.is_rollback()) return;
   if (compute_module_hash(command) != context_.sequencer.get_active_module()) return;
@@ -87,8 +94,9 @@ void ActivationGate::drop_redundant_module(pb::Command& command) const {
 }
 
 void ActivationGate::convert_rebuild_request(pb::Command& command) const {
-  // A preparation would not see the writes.
-  if (!is_rebuild_request(command) || is_closed() || !held_module_hash_.empty() || !can_require_admin_token()) return;
+  // A preparation would not see the writes. A member that offers another module may run a release that has no rebuild,
+  // or interpret the active module, and then all commands would wait for up to a minute.
+  if (!is_rebuild_request(command) || is_closed() || !held_module_hash_.empty() || is_other_module_offered()) return;
   command.set_kind(pb::Command::CONTINUE_MIGRATION);
   command.set_body(std::string(kRebuildBody));
 }
@@ -119,12 +127,7 @@ std::optional<pb::Command> ActivationGate::make_continuation() {
 void ActivationGate::mark_command(pb::Command& command) const {
   preparer_.mark_command(command);
   if (command.kind() == pb::Command::MAP && command.request_id().starts_with("import-")) {
-    const auto offers_other_module = [&](const pb::PaxosMember& member) {
-      const std::string& module = context_.members.get_status(member.id()).offered_module();
-      return !module.empty() && module != context_.sequencer.get_active_module();
-    };
-    const bool is_one_release = std::ranges::none_of(context_.core.get_configuration().members(), offers_other_module);
-    command.set_lacks_checkpoint(is_one_release && !has_checkpoint(command.body()));
+    command.set_lacks_checkpoint(!is_other_module_offered() && !has_checkpoint(command.body()));
   }
   if (command.kind() == pb::Command::MAP || command.kind() == pb::Command::CANCEL) return;
   command.set_requires_admin_token(!command.credential().empty() && can_require_admin_token());

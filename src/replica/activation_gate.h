@@ -45,6 +45,8 @@ class ActivationGate {
 
   bool is_migrating() const;
   bool is_one_module_offered() const;
+  // True if a member is known to offer a module other than the active one.
+  bool is_other_module_offered() const;
   std::optional<pb::CommandError> check_offered_modules(const std::string& module_hash) const;
 
   const Context& context_;

@@ -13,7 +13,7 @@ namespace {
 
 // This row exists while the stored state is at least as new as every epoch that this member has served.
 constexpr const char* kCaughtUpKey = "caught_up";
-// Absent from a store of release 0.4 or of a restore, all of whose results count as acknowledged.
+// Absent from a store of release 0.4 or of a restore, whose index starts at 0.
 constexpr const char* kMajorityRecordedIndexKey = "majority_recorded_index";
 // No row has this key. Its deletion gives an fsync something to write.
 constexpr const char* kDiskProbeKey = "disk_probe";

@@ -16,7 +16,7 @@ from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise, mark_known_issue
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, send_hello
 from harness.tokens import create_token
-from harness.upgrades import replace_program, switch_module, transfer_leadership
+from harness.upgrades import finalize_upgrade, replace_program, switch_module, transfer_leadership
 from test_delayed_notices import count_clean_pgs, delay_notices, make_report_sender
 from test_guard_upgrade import OLD_PROGRAM
 from test_import_resumption import UNSAFE_COMMAND, list_values, make_attributes, overwrite_attributes, write_commands
@@ -332,19 +332,35 @@ def test_upgrade_of_a_member_confirms_no_revocation(create_cluster):
     assert member.send_command(revocation, request_id="revocation").status == 504
 
 
-def test_rebuild_after_a_repair_waits_for_every_member_to_be_upgraded(create_cluster):
+def test_rebuild_after_a_repair_waits_for_the_finalization(create_cluster):
+    """Until then, the members may interpret the module, and a rebuild would block all commands for up to a minute."""
     cluster = create_cluster(OLD_PROGRAM, member_count=3)
     member, *other_members = cluster.members
-    for daemon_id in (0, 1):
+    for daemon_id in (0, 1, 3):
         create_host_daemon(cluster, daemon_id)
     replace_program(member, "clustermapd")
     transfer_leadership(member)
     assert "an upgrade is in progress" in delete_record(member, "t/daemon/0000000000")
     for other in other_members:
         replace_program(other, "clustermapd")
-    wait_until(lambda: delete_record(member, "t/daemon/0000000000") == "", "the rebuild")
+    wait_until(lambda: member.get("/v1/upgrade").json["can_finalize"], "every member to offer the module")
+    assert "an upgrade is in progress" in delete_record(member, "t/daemon/0000000000")
+    assert finalize_upgrade(member)["status"] == "applied"
+    assert list_host_daemon_ids(cluster) == [1, 3]
+    assert delete_record(member, "t/daemon/0000000003") == ""
     assert list_host_daemon_ids(cluster) == [1]
     create_host_daemon(cluster, 2)
+
+
+def test_repair_starts_no_rebuild_after_a_downgrade_without_a_rollback(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member, *other_members = cluster.members
+    create_host_daemon(cluster, 0)
+    for other in other_members:
+        replace_program(other, OLD_PROGRAM)
+    transfer_leadership(member)
+    assert "an upgrade is in progress" in delete_record(member, "t/daemon/0000000000")
+    assert "result_diverged" not in [warning["code"] for warning in member.get("/v1/health").json["warnings"]]
 
 
 def test_unconfirmed_revocation_is_in_effect_and_names_the_members(create_cluster):
