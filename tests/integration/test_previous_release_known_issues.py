@@ -363,6 +363,18 @@ def test_repair_starts_no_rebuild_after_a_downgrade_without_a_rollback(create_cl
     assert "result_diverged" not in [warning["code"] for warning in member.get("/v1/health").json["warnings"]]
 
 
+@mark_known_issue("a member of release 0.4 would compute another result for the rebuild")
+def test_repair_rebuilds_the_indexes_while_a_member_runs_release_0_4(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    member = cluster.members[0]
+    for daemon_id in (0, 1):
+        create_host_daemon(cluster, daemon_id)
+    replace_program(member, "clustermapd")
+    transfer_leadership(member)
+    check_promise(delete_record(member, "t/daemon/0000000000") == "", "the repair rebuilt no index")
+    assert list_host_daemon_ids(cluster) == [1]
+
+
 def test_unconfirmed_revocation_is_in_effect_and_names_the_members(create_cluster):
     cluster = create_cluster(OLD_PROGRAM, member_count=3)
     member, failing_member, _ = cluster.members

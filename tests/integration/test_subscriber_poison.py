@@ -323,8 +323,9 @@ def test_only_earlier_epochs_fork(cluster, host, uses_agent):
 def test_the_placement_in_a_later_epoch_is_tried_in_a_child(cluster, host):
     reader = start_direct_reader(host, client_name="vm")
     reader.wait_for_status(is_stale=False)
-    epoch = create_pool(cluster, "later")
+    epoch = create_pool(cluster, "later-placement")
     reader.wait_for_epoch(epoch)
-    pg_range = {"pool_id": get_pool_id(cluster, "later"), "first_epoch": epoch, "last_epoch": epoch}
+    pool_id = get_pool_id(cluster, "later-placement")
+    pg_range = {"pool_id": pool_id, "first_epoch": epoch, "last_epoch": epoch}
     assert fetch_result(reader, "fetch_past_intervals", **pg_range) == [epoch]
     check_promise(count_page_faults_of_children(reader) > 0, "the library started no child")
