@@ -16,7 +16,9 @@ Keeping every record of the newest history was rejected, because a restore could
 **Cost.** A restore of a cluster that was restored before reads those audit trails. With 48,000 commands in the source and in
 one store, it took 3.1 s instead of 2.3 s, in one run on a busy machine.
 
-**Limit.** Only a store or a backup of the history shows a repetition, and only while it retains the command's body. A cache
-and `survivor-*.bin` do not. `test_repeated_fence_survives_if_only_a_copy_of_its_store_does` is an expected failure.
+**Limit.** A store or a backup of the history shows a repetition only while it retains the command's body, and
+`survivor-*.bin` keeps what a restore has read there. A cache is the same with and without the command, so no restore can
+use it. A fix would make the command write a version, which changes its result and adds an epoch; that was not tried.
+`test_repeated_assignment_counts_if_only_a_cache_of_its_history_survives` is an expected failure.
 
 **Test.** `tests/integration/test_restore_repetitions.py`.

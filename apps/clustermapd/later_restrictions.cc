@@ -609,6 +609,24 @@ class RestrictionFinder {
     });
   }
 
+  // Whether a restore of `survivor` replaced the source's state of `subject` with a cache's, and `credential`, the
+  // survivor's state, has other access. A cache without `subject` proves nothing, because it may never have had it.
+  bool has_replaced_source_state(const State& survivor, const Subject& subject, const Credential& credential,
+                                 const Credential& in_source) const {
+    if (in_source.records.empty() || credential.access == in_source.access) return false;
+    const IndexRanges& replaced = survivor.lineage.inputs.replaced;
+    std::vector<StartState> states = read_start_states(survivor.records, subject.start_key);
+    std::erase_if(states, [&](const StartState& state) { return !contains_index(replaced, state.version); });
+    const auto last_state = std::ranges::max_element(states, {}, &StartState::source_index);
+    if (last_state == states.end() || last_state->absence_epoch != 0 ||
+        last_state->source_index < find_divergence_index(source_.records, survivor.records))
+      return false;
+    return contains_index(replaced, in_source.version) ||
+           (had_version(source_, subject, last_state->version) &&
+            last_state->version >= find_recreation_index(subject) &&
+            last_state->access_digest != compute_access_digest(credential.access));
+  }
+
   // `survivor` never had `restored`. Returns its change of access since the last state that they shared, if any.
   std::optional<Change> find_branch_change(const State& survivor, const Subject& subject, const Credential& restored,
                                            const Credential& in_source) {
@@ -649,6 +667,24 @@ class RestrictionFinder {
     }
   }
 
+  // Adds the changes of the survivors that share no version with the source, because a cache replaced it.
+  void add_cached_changes(const Subject& subject, const Credential& restored, const Credential& in_source,
+                          std::vector<Change>& changes) const {
+    for (const State& survivor : survivors_) {
+      if (!subject.is_published || !survivor.has_published_sections || survivor.lineage.inputs.replaced.empty() ||
+          std::ranges::count(changes, &survivor, &Change::state) > 0)
+        continue;
+      const Credential credential = read_credential(subject, survivor);
+      const uint64_t version = get_version(credential, survivor);
+      if (credential.access == restored.access || includes_version(subject, version) ||
+          !has_replaced_source_state(survivor, subject, credential, in_source) ||
+          has_cache_before_creation(survivor, subject, restored) || find_shared_state(survivor, subject, in_source))
+        continue;
+      const bool is_outdated = !credential.records.empty() && version < restored.version;
+      changes.push_back({&survivor, credential, /*is_concurrent=*/true, is_outdated});
+    }
+  }
+
   // Returns the changes of the survivors that had `subject`, without those that the restored state or another one has
   // superseded. A deletion is first, and otherwise the newest. In any other survivor, an absence is no revocation.
   std::vector<Change> list_changes(const Subject& subject) {
@@ -675,6 +711,7 @@ class RestrictionFinder {
       }
     }
     if (subject.is_published && !changes.empty()) add_withdrawals(subject, changes);
+    add_cached_changes(subject, restored, in_source, changes);
     std::vector<Change> current_changes;
     std::ranges::copy_if(changes, std::back_inserter(current_changes), [&](const Change& change) {
       const uint64_t version = change.credential.version;

@@ -303,6 +303,7 @@ class RestorePlan {
       if (id != 0) members_evidence_.removed_ids.insert(id);
       return true;
     });
+    members_evidence_.directory_members = files_.get_directory_members();
     members_ = choose_restored_members(config_, members_evidence_);
     history_.former_member_ids.insert(members_evidence_.removed_ids.begin(), members_evidence_.removed_ids.end());
     for (const MemberId id : history_.former_member_ids) {

@@ -31,16 +31,23 @@ void reject_removed_members(const NodeConfig& config, const MemberEvidence& evid
   }
 }
 
+// Adds the `candidates` that no map shows, and whose ids exceed every recorded one.
+void add_successors(Members& members, const Members& candidates, const pb::RecordedMembers& recorded,
+                    const MemberEvidence& evidence) {
+  for (const auto& entry : candidates) {
+    const auto is_older = [&](const pb::PaxosMember& member) { return member.id() < entry.first; };
+    if (!evidence.members.contains(entry.first) && !evidence.removed_ids.contains(entry.first) &&
+        std::ranges::all_of(recorded.members(), is_older))
+      members.insert(entry);
+  }
+}
+
 // Adds the members that only config.toml shows. `join` lists a member before its addition, so the list counts only if
 // it lacks every removed member, which shows that `update-members` wrote it after the replacement.
 void add_configured_successors(Members& members, const NodeConfig& config, const pb::RecordedMembers& recorded,
                                const MemberEvidence& evidence) {
   if (std::ranges::any_of(evidence.removed_ids, [&](MemberId id) { return config.members.contains(id); })) return;
-  for (const auto& entry : config.members) {
-    const auto is_older = [&](const pb::PaxosMember& member) { return member.id() < entry.first; };
-    if (!evidence.members.contains(entry.first) && std::ranges::all_of(recorded.members(), is_older))
-      members.insert(entry);
-  }
+  add_successors(members, config.members, recorded, evidence);
 }
 
 }  // namespace
@@ -84,7 +91,10 @@ Members choose_restored_members(const NodeConfig& config, const MemberEvidence& 
     if (member.is_voter.value_or(!is_recorded_learner) && !has_seen_removal)
       add_member(members, config, id, member.address);
   }
-  if (has_missed_removal) add_configured_successors(members, config, *recorded, evidence);
+  if (has_missed_removal) {
+    add_configured_successors(members, config, *recorded, evidence);
+    add_successors(members, evidence.directory_members, *recorded, evidence);
+  }
   return members;
 }
 

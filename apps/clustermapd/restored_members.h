@@ -19,6 +19,7 @@ struct MemberEvidence {
   void add_members(const RecordSet& records, const std::set<MemberId>* voter_ids);
 
   std::map<MemberId, Member> members;
+  std::map<MemberId, net::Endpoint> directory_members;  // Their own directories show their addition.
   std::set<MemberId> removed_ids;
   bool has_own_store = false;  // The restoring member's store is among the evidence.
 };

@@ -76,8 +76,16 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
   const bool has_unrelated_store =
       !stores.empty() && stores.front().path.filename() == "store" && !is_related(stores.front());
   bool is_unrelated = has_unrelated_store;
-  for (const replica::RecordedTokens& tokens : replica::read_recorded_tokens(directory))
+  bool has_installed_command = false;
+  for (const replica::RecordedTokens& tokens : replica::read_recorded_tokens(directory)) {
     is_unrelated = !try_add_token_file(directory, tokens, stores) || has_unrelated_store;
+    has_installed_command = tokens.command_index != 0;
+  }
+  if (has_installed_command && !is_unrelated && stores.empty() && fs::exists(directory / "config.toml")) {
+    const NodeConfig config = load_node_config(directory / "config.toml");
+    if (const auto member = config.members.find(config.member_id); member != config.members.end())
+      directory_members_.insert(*member);
+  }
   // The names of members and relays are those of another cluster, but a denied key is denied everywhere.
   const pb::WriteSet revocations = replica::read_recorded_revocations(directory);
   const bool has_earlier_store = !stores.empty() && stores.front().path.filename() == "store" &&
@@ -94,11 +102,12 @@ void SurvivingFiles::add_survivor_copies(const fs::path& data_directory) {
   if (!fs::exists(data_directory)) return;
   for (const fs::path& path : fs::directory_iterator(data_directory)) {
     if (!is_survivor_copy(path)) continue;
-    StoreSummary copy = read_survivor_copy(path);
+    auto [copy, repetitions] = read_survivor_copy(path);
     if (!is_related(copy)) continue;
     if (copy.installed_epoch == 0) {
       token_files_.push_back({copy.records, copy.counters.command_index, copy.chosen_index, false, 0, path});
     } else {
+      repetitions_[path] = std::move(repetitions);
       store_copies_.push_back(std::move(copy));
     }
   }
@@ -114,7 +123,7 @@ void SurvivingFiles::copy_survivors(const fs::path& own_directory) const {
     copy.first_chain_hash = source_.first_chain_hash;
     if (survivor.has_published_sections) copy = **std::ranges::find(stores, survivor.path, &StoreSummary::path);
     copy.chosen_index = survivor.chosen_index;
-    write_survivor_copy(own_directory / "data", copy);
+    write_survivor_copy(own_directory / "data", copy, survivor.repetitions);
   }
 }
 

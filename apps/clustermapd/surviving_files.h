@@ -31,6 +31,8 @@ class SurvivingFiles {
   // The maps of other bootstraps that took commands after the source's last.
   std::vector<RecordSet> list_later_unrelated_maps() const;
   const std::vector<replica::CounterObservation>& get_observations() const { return observations_; }
+  // The members whose directories have no store, but a tokens.bin that shows their addition.
+  const std::map<MemberId, net::Endpoint>& get_directory_members() const { return directory_members_; }
   const Writes& get_revocations() const { return revocations_; }
   const std::vector<std::string>& get_warnings() const { return warnings_; }
 
@@ -62,10 +64,11 @@ class SurvivingFiles {
   const replica::StoreSummary& source_;
   std::vector<replica::StoreSummary> stores_;
   std::vector<replica::StoreSummary> store_copies_;  // The related ones that earlier restores have written.
-  std::map<std::filesystem::path, RepeatedRestrictions> repetitions_;  // Of `stores_`.
+  std::map<std::filesystem::path, RepeatedRestrictions> repetitions_;  // Of `stores_` and `store_copies_`.
   std::vector<DamagedStore> damaged_stores_;
   std::vector<SurvivingRecords> token_files_;
   std::vector<replica::CounterObservation> observations_;
+  std::map<MemberId, net::Endpoint> directory_members_;
   Writes revocations_;
   std::vector<std::string> warnings_;
 };

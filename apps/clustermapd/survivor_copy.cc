@@ -22,12 +22,17 @@ bool is_survivor_copy(const std::filesystem::path& path) {
   return path.filename().string().starts_with(kNamePrefix) && path.extension() == ".bin";
 }
 
-void write_survivor_copy(const std::filesystem::path& data_directory, const replica::StoreSummary& survivor) {
+void write_survivor_copy(const std::filesystem::path& data_directory, const replica::StoreSummary& survivor,
+                         const RepeatedRestrictions& repetitions) {
   const nlohmann::json header{
       {"command_index", uint64_t{survivor.counters.command_index}},
       {"chosen_index", uint64_t{survivor.chosen_index}},
       {"installed_epoch", uint64_t{survivor.installed_epoch}},
       {"last_position", std::pair<uint64_t, uint64_t>(survivor.last_position)},
+      {"repeated_fences", repetitions.fences},
+      {"repeated_assignments", repetitions.assignments},
+      {"repeated_public_keys", repetitions.public_keys},
+      {"repeated_agent_keys", repetitions.agent_keys},
       {"first_chain_hash", std::vector<uint8_t>(survivor.first_chain_hash.begin(), survivor.first_chain_hash.end())}};
   pb::WriteSet write_set;
   survivor.records.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
@@ -40,7 +45,7 @@ void write_survivor_copy(const std::filesystem::path& data_directory, const repl
                  digest + body);
 }
 
-replica::StoreSummary read_survivor_copy(const std::filesystem::path& file) {
+std::pair<replica::StoreSummary, RepeatedRestrictions> read_survivor_copy(const std::filesystem::path& file) {
   const std::string contents = os::read_file(file);
   const std::string_view body = std::string_view(contents).substr(std::min(sizeof(Digest), contents.size()));
   const size_t header_size = body.find('\n');
@@ -59,7 +64,12 @@ replica::StoreSummary read_survivor_copy(const std::filesystem::path& file) {
   survivor.last_position = header.at("last_position").get<std::pair<uint64_t, uint64_t>>();
   const auto hash_bytes = header.at("first_chain_hash").get<std::vector<uint8_t>>();
   survivor.first_chain_hash.assign(hash_bytes.begin(), hash_bytes.end());
-  return survivor;
+  const auto read_indexes = [&](const char* name) {
+    return header.value(name, RepeatedRestrictions::CommandIndexes());
+  };
+  RepeatedRestrictions repetitions{read_indexes("repeated_fences"), read_indexes("repeated_assignments"),
+                                   read_indexes("repeated_public_keys"), read_indexes("repeated_agent_keys")};
+  return {std::move(survivor), std::move(repetitions)};
 }
 
 }  // namespace clustermap::server

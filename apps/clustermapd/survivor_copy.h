@@ -1,5 +1,6 @@
 #pragma once
 
+#include "repeated_restrictions.h"
 #include "replica/store_summary.h"
 
 // A restore keeps the records that it has read in other members' directories. A later one may have a source with a
@@ -10,9 +11,10 @@ bool is_survivor_copy(const std::filesystem::path& path);
 
 // Keeps `records`, `counters.command_index`, `chosen_index`, `installed_epoch`, `last_position` and `first_chain_hash`.
 // Throws std::system_error.
-void write_survivor_copy(const std::filesystem::path& data_directory, const replica::StoreSummary& survivor);
+void write_survivor_copy(const std::filesystem::path& data_directory, const replica::StoreSummary& survivor,
+                         const RepeatedRestrictions& repetitions);
 
 // Throws std::runtime_error if `file` is damaged.
-replica::StoreSummary read_survivor_copy(const std::filesystem::path& file);
+std::pair<replica::StoreSummary, RepeatedRestrictions> read_survivor_copy(const std::filesystem::path& file);
 
 }  // namespace clustermap::server

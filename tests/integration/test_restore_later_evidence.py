@@ -8,17 +8,14 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
-from test_restore import run_backup_command, save_backup, write_cache
+from harness.known_issues import check_promise, mark_known_issue
+from test_restore import list_items, run_backup_command, save_backup, write_cache
 from test_restore_branches import create_daemon, list_daemon_keys, replace_daemon, restore_on_new_machine
-from test_restore_branches import reweight_daemon
-from test_restore_histories import restore_member
+from test_restore_branches import assign_client, grant_key, reweight_daemon
+from test_restore_histories import list_names, restore_member
 
 
-def make_expected_failure(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-@pytest.mark.parametrize("evidence", ["config", make_expected_failure("directory", "a directory shows no addition")])
+@pytest.mark.parametrize("evidence", ["config", "directory"])
 def test_member_that_missed_a_replacement_adds_the_successor_without_a_store(create_cluster, tmp_path, evidence):
     cluster = create_cluster(member_count=3)
     host, other, removed = cluster.members
@@ -49,10 +46,7 @@ def test_member_that_missed_a_replacement_adds_the_successor_without_a_store(cre
     assert list(json.loads(run_backup_command(host, "restore", *arguments).stdout)["members"]) == ["1", "2", "4"]
 
 
-@pytest.mark.parametrize(
-    "source_change",
-    ["none", *(make_expected_failure(name, "the histories share no version") for name in ("reweight", "creation"))],
-)
+@pytest.mark.parametrize("source_change", ["none", "reweight", "creation"])
 def test_key_that_only_a_preferred_cache_shows_as_replaced_stays_withdrawn(create_cluster, tmp_path, source_change):
     cluster = create_cluster(member_count=1)
     old_key, new_key = (create_key_file(tmp_path / f"{name}.pem") for name in ("old", "new"))
@@ -75,3 +69,52 @@ def test_key_that_only_a_preferred_cache_shows_as_replaced_stays_withdrawn(creat
     restore_member(cluster, "--file", second_backup)
     cluster.start()
     assert list_daemon_keys(cluster) == [None]
+
+
+def add_agent(cluster, key):
+    cluster.apply_command({"type": "agent.add", "host": "h", "public_key": key})
+
+
+@pytest.mark.parametrize("source_name", ["second", "third"])
+def test_preferred_cache_withdraws_only_the_keys_that_its_history_replaced(create_cluster, tmp_path, source_name):
+    cluster = create_cluster(member_count=1)
+    old_key, new_key = (create_key_file(tmp_path / f"{name}.pem") for name in ("old", "new"))
+    for name in ("rekeyed", "untouched"):
+        grant_key(cluster, name, old_key)
+    create_daemon(cluster, 1, old_key)
+    first_backup = save_backup(cluster, tmp_path / "first")
+    for name in ("rekeyed", "untouched"):
+        assign_client(cluster, name, "a")
+    grant_key(cluster, "created", old_key)
+    add_agent(cluster, old_key)
+    reweight_daemon(cluster, 1)
+    backups = {"second": save_backup(cluster, tmp_path / "second")}
+    for name in ("rekeyed", "untouched"):
+        assign_client(cluster, name, "b")
+    backups["third"] = save_backup(cluster, tmp_path / "third")
+    restore_on_new_machine(cluster, "--file", first_backup)
+    grant_key(cluster, "rekeyed", new_key)
+    add_agent(cluster, old_key)
+    add_agent(cluster, new_key)
+    write_cache(cluster, tmp_path / "cache")
+    restore_on_new_machine(cluster, "--file", backups["second"], "--cache", tmp_path / "cache", "--prefer-cache")
+
+    restore_member(cluster, "--file", backups[source_name])
+    cluster.start()
+    assert set(list_names(cluster, "clients")) - {"cache"} == {"created", "untouched"}
+    assert [item["public_key"] for item in list_items(cluster, "agents")] == [new_key]
+    assert list_daemon_keys(cluster) == [old_key]
+
+
+@mark_known_issue("a cache has no record of the state that both histories had")
+def test_preferred_cache_that_changed_a_client_does_not_undo_its_revocation_in_the_source(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    grant_key(cluster, "revoked", create_key_file(tmp_path / "key.pem"))
+    first_backup = save_backup(cluster, tmp_path / "first")
+    cluster.apply_command({"type": "client.revoke", "name": "revoked"})
+    second_backup = save_backup(cluster, tmp_path / "second")
+    restore_on_new_machine(cluster, "--file", first_backup)
+    assign_client(cluster, "revoked", "a")
+    write_cache(cluster, tmp_path / "cache")
+    restore_on_new_machine(cluster, "--file", second_backup, "--cache", tmp_path / "cache", "--prefer-cache")
+    check_promise("revoked" not in list_names(cluster, "clients"), "the revoked client is valid again")

@@ -104,7 +104,6 @@ def test_repeated_agent_key_survives_its_replacement_in_the_lost_history(cluster
         assert [item["public_key"] for item in list_items(cluster, "agents")] == [expected_key]
 
 
-@mark_known_issue("survivor-*.bin has no audit trail")
 def test_repeated_fence_survives_if_only_a_copy_of_its_store_does(cluster, tmp_path):
     cluster.apply_command(FENCE)
     backup_file = save_backup(cluster, tmp_path / "backup")
@@ -116,4 +115,24 @@ def test_repeated_fence_survives_if_only_a_copy_of_its_store_does(cluster, tmp_p
     restore_member(cluster, "--file", backup_file, "--member-dir", repeating_directory)
     restore_member(cluster, "--file", backup_file, *inputs["cache"])
     cluster.start()
-    check_promise(list_fences(cluster) == ["other"], "the third restore has dropped the fence")
+    assert list_fences(cluster) == ["other"]
+    cluster.apply_command(FENCE | {"type": "blocklist.remove"})
+    restore_member(cluster, "--file", backup_file, *inputs["cache"])
+    cluster.start()
+    assert list_fences(cluster) == []
+
+
+@mark_known_issue("a cache has no audit trail")
+def test_repeated_assignment_counts_if_only_a_cache_of_its_history_survives(cluster, tmp_path):
+    grant_key(cluster, "assigned", create_key_file(tmp_path / "key.pem"))
+    assign_client(cluster, "assigned", "a")
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    assign_client(cluster, "assigned", "b")
+    inputs = restore_without_lost_history(cluster, tmp_path, backup_file)
+    assign_client(cluster, "assigned", "a")
+    write_cache(cluster, tmp_path / "repeating")
+    erase_machine(cluster.members[0])
+    restore_member(cluster, "--file", backup_file, "--cache", tmp_path / "repeating", *inputs["store"])
+    cluster.start()
+    assignments = [item["instance_ids"] for item in list_items(cluster, "clients") if item["name"] == "assigned"]
+    check_promise(["b"] not in assignments, "the lost history's assignment has won")
