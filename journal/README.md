@@ -248,7 +248,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
 - [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
 - [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
-- [A restore denied the restoring member's own key](restore-denied-its-own-key.md)
+- [A restore denied the restoring member's own key (partly open)](restore-denied-its-own-key.md)
 - [A restore did not check its records](restore-did-not-check-records.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
 - [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
@@ -265,7 +265,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore readmitted a removed member](restore-readmitted-a-removed-member.md)
 - [A restore repeats a revocation that a cache's history had superseded](restore-repeats-a-revocation-after-a-cache.md)
 - [A restore repeats the deletion that an earlier restore's cache showed](restore-repeats-a-cached-deletion.md)
-- [A restore revived a daemon's key that a preferred cache had replaced](restore-revived-a-key-after-a-preferred-cache.md)
+- [A restore revived a daemon's key that a preferred cache had replaced (partly open)](restore-revived-a-key-after-a-preferred-cache.md)
 - [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
 - [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
 - [A restore took an inherited absence for a new deletion](restore-took-an-inherited-absence-for-a-deletion.md)
