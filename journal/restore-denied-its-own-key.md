@@ -1,4 +1,4 @@
-# A restore denied the restoring member's own key (partly open)
+# A restore denied the restoring member's own key
 
 **Found by.** A model testing the operator's tools.
 
@@ -17,7 +17,8 @@ denied in the result, a restore of several members stops before it changes anyth
 **Independent test.** A model tried denials of a lost history, of a restored one and after a lifting, each shown only by a store, a
 cache or a `revocations.bin`, and the restore kept all of them.
 
-**Open.** A restore that is repeated before the member's first quorum revives the lifted denials of its `revocations.bin`,
-because the first restore has replaced the store beside it. No fix was attempted: ignoring more of that file could drop a denial.
+A restore that was repeated before the member's first quorum still revived the lifted denials of its `revocations.bin`, because
+the first had archived the store beside it. Now an intact archive that precedes the source counts too. Only an entry with the
+same value, which has the time of the denial, is ignored.
 
 **Test.** `tests/integration/test_restore_denied_keys.py`.

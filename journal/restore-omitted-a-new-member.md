@@ -15,3 +15,4 @@ member was still a learner.
 
 **Test.** `test_member_that_missed_a_replacement_adds_the_successor_without_a_store` in
 `tests/integration/test_restore_later_evidence.py`.
+An independent model read the use of `--member-dir` and ran that test, and found no fault.

@@ -13,10 +13,16 @@ as a concurrent change (`add_cached_changes`): the daemon has no key, the client
 the newest key. Clients and agents had the same bug. A first attempt in `find_branch_change` also revoked a client whose
 order of keys another store proved, so the rule now applies last.
 
-**Open.** If one history deleted a record that the other changed, nothing tells that from a creation in the other history,
-because a record has no creation version and a cache has no start states. For the same reason, the restore with
-`--prefer-cache` itself keeps the cache's version of a client or daemon that both histories changed, even if the source
-revoked it or replaced its key. The cache's own replacement looks the same, so a fix would withdraw valid keys. None was tried.
+The restore with `--prefer-cache` itself kept the cache's version of a record that both histories had changed, even if the
+source had revoked it or replaced its key. No version tells a deletion from a creation in the other history, or a daemon's
+replacement from its boot, so `find_source_withdrawal` now reads the source's audit trail and start states. If the trail is
+trimmed and no store of the cache's history survives, it withdraws and names the record, even one that the cache's history created.
+
+**Cost.** A restore with `--prefer-cache` reads the source's whole audit trail. That time was not measured.
+
+**Open.** A later restore of the backup misses a deletion in the preferred cache's history of a record that the source had
+changed, because a cache has no audit trail and no start states. No fix was attempted.
 
 **Test.** `test_key_that_only_a_preferred_cache_shows_as_replaced_stays_withdrawn` and the tests after it in
-`tests/integration/test_restore_later_evidence.py`. The last is an expected failure.
+`tests/integration/test_restore_later_evidence.py`. An independent model read the first fix, found no regression, and wrote the
+second, which no other model has tested.

@@ -22,3 +22,5 @@ use it. A fix would make the command write a version, which changes its result a
 `test_repeated_assignment_counts_if_only_a_cache_of_its_history_survives` is an expected failure.
 
 **Test.** `tests/integration/test_restore_repetitions.py`.
+An independent model also repeated the fence of an address range, an agent's key and an assignment through `survivor-*.bin`, and
+each counted.

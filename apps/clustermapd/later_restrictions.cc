@@ -5,6 +5,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "audited_withdrawals.h"
+#include "base/encoding.h"
 #include "base/features.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -172,6 +174,8 @@ class RestrictionFinder {
       if (!continues_source_) find_replaced_ranges(states);
       // The cache lacks the source's last fences and revocations.
       if (!inputs_.replaced.empty()) states.push_back(source_);
+      unread_ranges_ = subtract_ranges(inputs_.replaced, earlier_surviving_ranges_);
+      withdrawals_ = find_audited_withdrawals(restored.history, unread_ranges_);
     } else if (source_.lineage.unrecorded_input_end == 0) {
       earlier_ranges_ = source_.list_published_ranges();
     }
@@ -260,7 +264,8 @@ class RestrictionFinder {
         map::kAgentPrefix, [&](std::string_view key, const Subject& subject, const std::vector<Change>& changes) {
           if (changes.front().is_outdated) return;
           names_["agents that stay removed or keep their later key"].emplace_back(key.substr(map::kAgentPrefix.size()));
-          add_write(writes_, key, changes.front().state->records.find_record(key));
+          const bool is_removed = changes.front().credential.records.empty();
+          add_write(writes_, key, is_removed ? std::nullopt : changes.front().state->records.find_record(key));
           record_origin(subject, changes.front().credential);
         });
   }
@@ -685,6 +690,73 @@ class RestrictionFinder {
     }
   }
 
+  // Whether a restore of the source's lineage that the cache lacks started with other access than `in_source`.
+  bool has_changed_since_unread_restore(const Subject& subject, const Credential& in_source) const {
+    std::vector<StartState> states = read_start_states(source_.records, subject.start_key);
+    std::erase_if(states, [&](const StartState& state) {
+      const auto next_range = source_.lineage.ranges.upper_bound({state.source_index, UINT64_MAX});
+      return next_range == source_.lineage.ranges.end() || !contains_index(unread_ranges_, next_range->first);
+    });
+    uint64_t shared_version = 0;
+    for (const StartState& state : states) {
+      if (contains_index(inputs_.cached, state.version)) shared_version = std::max(shared_version, state.version);
+    }
+    return std::ranges::any_of(states, [&](const StartState& state) {
+      return state.version >= shared_version && state.access_digest != compute_access_digest(in_source.access);
+    });
+  }
+
+  // Whether a store of the cache's history shows that it never started with other access than `in_source`.
+  bool has_cache_started_with(const Subject& subject, const Credential& in_source) const {
+    return std::ranges::any_of(states_, [&](const State& state) {
+      if (!state.has_published_sections || state.lineage.unrecorded_input_end != 0 ||
+          state.lineage.ranges.rbegin()->first != cache_range_->first)
+        return false;
+      const std::vector<StartState> states = read_start_states(state.records, subject.start_key);
+      if (states.empty()) return in_source.records.empty();
+      return std::ranges::all_of(states, [&](const StartState& start) {
+        return start.access_digest == compute_access_digest(in_source.access);
+      });
+    });
+  }
+
+  // Returns the source's change if a command that a preferred cache lacks has, or may have, withdrawn access.
+  std::optional<Change> find_source_withdrawal(const Subject& subject, const Credential& restored,
+                                               const Credential& in_source) const {
+    if (unread_ranges_.empty() || !subject.is_published || in_source.access == restored.access) return std::nullopt;
+    Change change{&source_, in_source, /*is_concurrent=*/true};
+    const std::string& key = restored.records.begin()->first;
+    if (!in_source.records.empty()) {
+      const uint64_t version = get_version(in_source, source_);
+      if (contains_index(inputs_.cached, version) || contains_index(earlier_surviving_ranges_, version) ||
+          (!earlier_ranges_ && !contains_index(unread_ranges_, version)))
+        return std::nullopt;
+      // Each version of a client is a change of access.
+      if (key.starts_with(map::kClientPrefix)) return change;
+      // An agent keeps the newest key, unless the source had that key and has replaced it.
+      if (key.starts_with(map::kAgentPrefix)) {
+        if (version > restored.version || withdrawals_.agent_keys.contains({key, encode_base64(restored.access)}) ||
+            std::ranges::count(read_start_states(source_.records, subject.start_key),
+                               compute_access_digest(restored.access), &StartState::access_digest) > 0)
+          return change;
+        if (withdrawals_.has_all_agent_keys || has_cache_started_with(subject, in_source)) return std::nullopt;
+        return Change{&source_, Credential(), /*is_concurrent=*/true};
+      }
+    }
+    if (withdrawals_.record_keys.contains(key) || has_changed_since_unread_restore(subject, in_source) ||
+        (!withdrawals_.has_all_record_keys && !has_cache_started_with(subject, in_source)))
+      return change;
+    return std::nullopt;
+  }
+
+  // The change of a state that descends from the source supersedes the source's.
+  void add_source_withdrawal(const Subject& subject, const Credential& restored, const Credential& in_source,
+                             std::vector<Change>& changes) const {
+    if (std::ranges::any_of(changes, [&](const Change& change) { return change.state->descends_from(source_); }))
+      return;
+    if (auto change = find_source_withdrawal(subject, restored, in_source)) changes.push_back(std::move(*change));
+  }
+
   // Returns the changes of the survivors that had `subject`, without those that the restored state or another one has
   // superseded. A deletion is first, and otherwise the newest. In any other survivor, an absence is no revocation.
   std::vector<Change> list_changes(const Subject& subject) {
@@ -712,6 +784,7 @@ class RestrictionFinder {
     }
     if (subject.is_published && !changes.empty()) add_withdrawals(subject, changes);
     add_cached_changes(subject, restored, in_source, changes);
+    add_source_withdrawal(subject, restored, in_source, changes);
     std::vector<Change> current_changes;
     std::ranges::copy_if(changes, std::back_inserter(current_changes), [&](const Change& change) {
       const uint64_t version = change.credential.version;
@@ -818,6 +891,8 @@ class RestrictionFinder {
   std::vector<State> survivors_;
   std::vector<State> states_;  // Also the source, and the survivors that have a successor.
   RestoreInputs inputs_;
+  IndexRanges unread_ranges_;       // The source's commands that neither the cache nor one of its restores had.
+  AuditedWithdrawals withdrawals_;  // Among `unread_ranges_`.
   Writes writes_;
   Writes start_state_writes_;
   std::map<std::string_view, std::vector<std::string>> names_;  // By what happened to them.

@@ -24,6 +24,7 @@ struct RestoredState {
   SurvivingRecords source;
   RecordSet records;  // Those of `source`, or with the published ones of a cache.
   std::optional<uint64_t> cache_epoch;
+  const store::History& history;  // Of `source`.
 };
 
 struct LaterRestrictions {

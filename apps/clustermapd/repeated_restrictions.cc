@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "audit_trail.h"
 #include "map/address.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -11,11 +12,6 @@
 
 namespace clustermap::server {
 namespace {
-
-std::string get_text(const nlohmann::json& command, const char* name) {
-  const auto field = command.find(name);
-  return field != command.end() && field->is_string() ? field->get<std::string>() : "";
-}
 
 std::string make_fence_key(const nlohmann::json& command) {
   if (const auto range = map::parse_address_range(get_text(command, "address")))
@@ -41,18 +37,13 @@ void add_command(const nlohmann::json& command, uint64_t command_index, Repeated
 
 // Visits the results of the last history, newest first. A restore leaves a gap in the indexes.
 void visit_last_history(const store::History& history, const auto& visitor) try {
-  pb::ReplicaRequest::ListResults request;
-  request.set_descending(true);
   uint64_t previous_index = 0;
-  do {
-    const pb::ReplicaEvent::Results page = history.list_results(request);
-    for (const pb::CommandResult& result : page.results()) {
-      if (previous_index > result.command_index() + 1) return;
-      previous_index = result.command_index();
-      visitor(result);
-    }
-    request.set_first_command_index(page.next_command_index());
-  } while (request.first_command_index() != 0);
+  visit_results(history, [&](const pb::CommandResult& result) {
+    if (previous_index > result.command_index() + 1) return false;
+    previous_index = result.command_index();
+    visitor(result);
+    return true;
+  });
 } catch (const store::CorruptionError& error) {
   fmt::print(stderr,
              "clustermapd: warning: an audit trail is damaged, so repeat the fences and client restrictions since the "

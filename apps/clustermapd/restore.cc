@@ -322,7 +322,8 @@ class RestorePlan {
                                   {},
                                   find_repeated_restrictions(source_)},
                                  records_,
-                                 cache_epoch_};
+                                 cache_epoch_,
+                                 source_.get_history()};
     LaterRestrictions restrictions =
         find_later_restrictions(restored, files_.list_survivors(), files_.list_later_unrelated_maps(),
                                 history_.counters.command_index, history_.time_ms);

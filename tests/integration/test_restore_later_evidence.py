@@ -12,7 +12,7 @@ from harness.known_issues import check_promise, mark_known_issue
 from test_restore import list_items, run_backup_command, save_backup, write_cache
 from test_restore_branches import create_daemon, list_daemon_keys, replace_daemon, restore_on_new_machine
 from test_restore_branches import assign_client, grant_key, reweight_daemon
-from test_restore_histories import list_names, restore_member
+from test_restore_histories import copy_member, erase_machine, list_names, restore_member
 
 
 @pytest.mark.parametrize("evidence", ["config", "directory"])
@@ -106,7 +106,6 @@ def test_preferred_cache_withdraws_only_the_keys_that_its_history_replaced(creat
     assert list_daemon_keys(cluster) == [old_key]
 
 
-@mark_known_issue("a cache has no record of the state that both histories had")
 def test_preferred_cache_that_changed_a_client_does_not_undo_its_revocation_in_the_source(create_cluster, tmp_path):
     cluster = create_cluster(member_count=1)
     grant_key(cluster, "revoked", create_key_file(tmp_path / "key.pem"))
@@ -117,4 +116,85 @@ def test_preferred_cache_that_changed_a_client_does_not_undo_its_revocation_in_t
     assign_client(cluster, "revoked", "a")
     write_cache(cluster, tmp_path / "cache")
     restore_on_new_machine(cluster, "--file", second_backup, "--cache", tmp_path / "cache", "--prefer-cache")
+    assert "revoked" not in list_names(cluster, "clients")
+
+
+@pytest.mark.parametrize("evidence", ["audit_trail", "source_restore", "store", "none"])
+def test_preferred_cache_keeps_the_withdrawals_of_the_source(create_cluster, tmp_path, evidence):
+    is_trimmed = evidence in ("store", "none")
+    cluster = create_cluster(member_count=1, settings={"replica": {"retained_results": 3}} if is_trimmed else {})
+    member = cluster.members[0]
+    old_key, source_key, cache_key = (create_key_file(tmp_path / f"{index}.pem") for index in range(3))
+
+    def set_agent(host, key, rack="r"):
+        cluster.apply_command({"type": "agent.add", "host": host, "public_key": key, "rack": rack})
+
+    for name in ("revoked", "rekeyed", "only-cache"):
+        grant_key(cluster, name, old_key)
+        set_agent(name, old_key)
+    for daemon_id in (1, 2, 3):
+        create_daemon(cluster, daemon_id, old_key)
+    first_backup = save_backup(cluster, tmp_path / "first")
+    commands = [{"type": "client.revoke", "name": "revoked"}, {"type": "agent.remove", "host": "revoked"}]
+    cluster.apply_command({"type": "batch", "commands": commands})
+    grant_key(cluster, "rekeyed", source_key)
+    set_agent("rekeyed", source_key)
+    replace_daemon(cluster, 1, source_key)
+    reweight_daemon(cluster, 2)
+    last_index = cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "cluster"})["log_index"]
+    if evidence == "source_restore":
+        restore_member(cluster, "--file", first_backup)
+        cluster.start()
+
+    def has_trimmed_withdrawals():
+        cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
+        return member.get("/v1/commands?limit=1").json["items"][0]["log_index"] >= last_index
+
+    if is_trimmed:
+        wait_until(has_trimmed_withdrawals, "the trimming of the audit trail")
+    second_backup = save_backup(cluster, tmp_path / "second")
+    restore_on_new_machine(cluster, "--file", first_backup)
+    grant_key(cluster, "created", cache_key)
+    set_agent("created", cache_key)
+    set_agent("only-cache", cache_key)
+    for name in ("revoked", "rekeyed"):
+        assign_client(cluster, name, "a")
+        set_agent(name, old_key, rack="other")
+    assign_client(cluster, "only-cache", "a")
+    reweight_daemon(cluster, 1)
+    for daemon_id in (2, 3):
+        replace_daemon(cluster, daemon_id, cache_key)
+    write_cache(cluster, tmp_path / "cache")
+    arguments = ["--file", second_backup, "--cache", tmp_path / "cache", "--prefer-cache"]
+    if evidence == "store":
+        arguments += ["--member-dir", copy_member(member, tmp_path / "survivor")]
+    erase_machine(member)
+
+    warnings = run_backup_command(member, "restore", *arguments).stderr
+    cluster.start()
+    assert re.search(r"clients that stay revoked .*: .*revoked", warnings) and "grant again (1): rekeyed" in warnings
+    clients = set(list_names(cluster, "clients")) - {"cache"}
+    agents = {item["host"]: item["public_key"] for item in list_items(cluster, "agents")}
+    assert agents.pop("rekeyed", None) == (None if is_trimmed else source_key)
+    if evidence == "none":
+        assert (clients, agents) == ({"only-cache"}, {"only-cache": cache_key})
+        assert list_daemon_keys(cluster) == [None, None, cache_key]
+    else:
+        assert (clients, agents) == ({"only-cache", "created"}, {"only-cache": cache_key, "created": cache_key})
+        assert list_daemon_keys(cluster) == [None, cache_key, cache_key]
+
+
+@mark_known_issue("a cache has no record of its deletions")
+def test_revocation_in_a_preferred_cache_applies_to_a_client_that_the_source_changed(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    grant_key(cluster, "revoked", create_key_file(tmp_path / "key.pem"))
+    first_backup = save_backup(cluster, tmp_path / "first")
+    assign_client(cluster, "revoked", "a")
+    second_backup = save_backup(cluster, tmp_path / "second")
+    restore_on_new_machine(cluster, "--file", first_backup)
+    cluster.apply_command({"type": "client.revoke", "name": "revoked"})
+    write_cache(cluster, tmp_path / "cache")
+    restore_on_new_machine(cluster, "--file", second_backup, "--cache", tmp_path / "cache", "--prefer-cache")
+    restore_member(cluster, "--file", second_backup)
+    cluster.start()
     check_promise("revoked" not in list_names(cluster, "clients"), "the revoked client is valid again")
