@@ -248,7 +248,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
 - [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
 - [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
-- [A restore denied the restoring member's own key (partly open)](restore-denied-its-own-key.md)
+- [A restore denied the restoring member's own key](restore-denied-its-own-key.md)
 - [A restore did not check its records](restore-did-not-check-records.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
 - [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
