@@ -230,6 +230,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A reader could block every barrier of a member](reader-blocked-barriers.md)
 - [A reboot during the restore runbook started a member with its old store](reboot-during-restore-runbook.md)
 - [A record that failed native code was committed](committed-record-failed-native-code.md)
+- [A refused raise of the budget had status 409](refused-budget-had-status-409.md)
 - [A relay of 0.4 hid the age of a notice](old-relay-hid-the-age-of-a-notice.md)
 - [A relay offered an older epoch after a power loss](older-epoch-after-power-loss.md)
 - [A removed daemon kept serving by peering](denied-daemon-kept-serving.md)
@@ -248,7 +249,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
 - [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
 - [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
-- [A restore denied the restoring member's own key](restore-denied-its-own-key.md)
+- [A restore denied the restoring member's own key (partly open)](restore-denied-its-own-key.md)
 - [A restore did not check its records](restore-did-not-check-records.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
 - [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
@@ -454,6 +455,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Where the documents promised less than the brief, or contradicted each other](promise-discrepancies.md)
 - [With the token in a pipe, `--wait` failed after applying a fence](token-pipe-was-read-twice.md)
 - [Without reports, commands went below min_size](min-size-without-reports.md)
+- [`--prefer-cache` revived withdrawn keys after several restores](preferred-cache-revived-keys-in-restore-chains.md)
 - [`--ttl 6M` meant six minutes](duration-in-months.md)
 - [`DaemonPgs` missed an interval within a gap](daemon-pgs-after-gap.md)
 - [`clustermapctl` altered or dropped what was typed](clustermapctl-altered-input.md)

@@ -1,4 +1,4 @@
-# A restore denied the restoring member's own key
+# A restore denied the restoring member's own key (partly open)
 
 **Found by.** A model testing the operator's tools.
 
@@ -17,8 +17,12 @@ denied in the result, a restore of several members stops before it changes anyth
 **Independent test.** A model tried denials of a lost history, of a restored one and after a lifting, each shown only by a store, a
 cache or a `revocations.bin`, and the restore kept all of them.
 
-A restore that was repeated before the member's first quorum still revived the lifted denials of its `revocations.bin`, because
-the first had archived the store beside it. Now an intact archive that precedes the source counts too. Only an entry with the
-same value, which has the time of the denial, is ignored.
+**Open.** A restore that is repeated before the member's first quorum revives the lifted denials of its `revocations.bin`,
+because the first restore has replaced the store beside it.
 
 **Test.** `tests/integration/test_restore_denied_keys.py`.
+
+**A failed attempt.** For the repeated restore, any intact archived store that precedes the source made an equal entry of `revocations.bin`
+outdated. A model then lost a denial with it: one that was repeated after the restore of an older backup has the archived store's value, and
+the file is its only evidence once `data/store` is lost. That is worse than a revived denial, so the change was undone.
+`test_archived_store_does_not_hide_a_repeated_denial` fails with it.

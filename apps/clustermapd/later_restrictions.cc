@@ -174,8 +174,7 @@ class RestrictionFinder {
       if (!continues_source_) find_replaced_ranges(states);
       // The cache lacks the source's last fences and revocations.
       if (!inputs_.replaced.empty()) states.push_back(source_);
-      unread_ranges_ = subtract_ranges(inputs_.replaced, earlier_surviving_ranges_);
-      withdrawals_ = find_audited_withdrawals(restored.history, unread_ranges_);
+      read_withdrawals(restored.history);
     } else if (source_.lineage.unrecorded_input_end == 0) {
       earlier_ranges_ = source_.list_published_ranges();
     }
@@ -690,6 +689,15 @@ class RestrictionFinder {
     }
   }
 
+  void read_withdrawals(const store::History& history) {
+    unread_ranges_ = subtract_ranges(inputs_.replaced, earlier_surviving_ranges_);
+    withdrawals_ = find_audited_withdrawals(history, unread_ranges_);
+    // The trail lacks the commands that the source has from an earlier restore's cache.
+    if (!subtract_ranges(subtract_ranges(source_.lineage.inputs.cached, inputs_.cached), earlier_surviving_ranges_)
+             .empty())
+      withdrawals_.has_all_record_keys = withdrawals_.has_all_agent_keys = false;
+  }
+
   // Whether a restore of the source's lineage that the cache lacks started with other access than `in_source`.
   bool has_changed_since_unread_restore(const Subject& subject, const Credential& in_source) const {
     std::vector<StartState> states = read_start_states(source_.records, subject.start_key);
@@ -733,9 +741,10 @@ class RestrictionFinder {
         return std::nullopt;
       // Each version of a client is a change of access.
       if (key.starts_with(map::kClientPrefix)) return change;
-      // An agent keeps the newest key, unless the source had that key and has replaced it.
+      // An agent keeps the cache's key, unless the source had that key and has replaced it. A newer version proves
+      // nothing, because it may be a change of the rack.
       if (key.starts_with(map::kAgentPrefix)) {
-        if (version > restored.version || withdrawals_.agent_keys.contains({key, encode_base64(restored.access)}) ||
+        if (withdrawals_.agent_keys.contains({key, encode_base64(restored.access)}) ||
             std::ranges::count(read_start_states(source_.records, subject.start_key),
                                compute_access_digest(restored.access), &StartState::access_digest) > 0)
           return change;
@@ -752,9 +761,15 @@ class RestrictionFinder {
   // The change of a state that descends from the source supersedes the source's.
   void add_source_withdrawal(const Subject& subject, const Credential& restored, const Credential& in_source,
                              std::vector<Change>& changes) const {
-    if (std::ranges::any_of(changes, [&](const Change& change) { return change.state->descends_from(source_); }))
-      return;
-    if (auto change = find_source_withdrawal(subject, restored, in_source)) changes.push_back(std::move(*change));
+    auto withdrawal = find_source_withdrawal(subject, restored, in_source);
+    if (!withdrawal) return;
+    bool is_superseded = false;
+    for (Change& change : changes) {
+      if (!change.state->descends_from(source_)) continue;
+      change.is_outdated = false;
+      is_superseded = true;
+    }
+    if (!is_superseded) changes.push_back(std::move(*withdrawal));
   }
 
   // Returns the changes of the survivors that had `subject`, without those that the restored state or another one has

@@ -88,12 +88,11 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
   }
   // The names of members and relays are those of another cluster, but a denied key is denied everywhere.
   const pb::WriteSet revocations = replica::read_recorded_revocations(directory);
+  const bool has_earlier_store = !stores.empty() && stores.front().path.filename() == "store" &&
+                                 stores.front().damage.empty() && precedes_source(stores.front());
   for (const pb::Write& write : revocations.writes()) {
     // The file has no index, but the value has the time of the revocation.
-    const auto is_in_earlier_store = [&](const StoreSummary& store) {
-      return store.damage.empty() && precedes_source(store) && store.records.find_record(write.key()) == write.value();
-    };
-    if (std::ranges::any_of(stores, is_in_earlier_store)) continue;
+    if (has_earlier_store && stores.front().records.find_record(write.key()) == write.value()) continue;
     if (!is_unrelated || is_key_sha256(write.key().substr(kRevocationPrefix.size()))) *revocations_.Add() = write;
   }
   add_survivor_copies(directory / "data");
