@@ -111,7 +111,9 @@ Response make_error_response(const Exchange& exchange, const Error& error) {
   if (exchange.method == "GET" && error.code == ErrorCode::kNotFound) {
     return make_lookup_error_response(error, exchange.is_stale);
   }
-  return make_error_response(exchange, get_http_status(error.code), encode_error(error));
+  const int status = get_http_status(error.code);
+  // For a write, 409 means that the command was committed.
+  return make_error_response(exchange, exchange.is_write() && status == 409 ? 422 : status, encode_error(error));
 }
 
 void send_error(const Exchange& exchange, const Error& error) {

@@ -118,4 +118,6 @@ def test_a_budget_is_not_raised_beyond_the_memory_limit_of_any_member(create_clu
     for mebibytes in (150, 40, 80):
         assert set_budget(mebibytes)["status"] == "applied"
     assert set_budget(100)["error"]["code"] == "failed_precondition"
+    response = member.send_request("POST", "/v1/budget", {"max_records": 10_000, "max_bytes": 100 * MIB})
+    assert (response.status, response.json["status"]) == (422, "refused")
     assert member.get("/v1/budget").json["max_bytes"] == 80 * MIB
