@@ -25,6 +25,9 @@ class SlowLink:
     def close(self) -> None:
         self._close_sockets(*self._sockets)
 
+    def reset_connections(self) -> None:
+        self._close_sockets(*self._sockets[1:])
+
     @staticmethod
     def _close_sockets(*sockets: socket.socket) -> None:
         for open_socket in sockets:
