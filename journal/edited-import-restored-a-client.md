@@ -13,7 +13,7 @@ names the `--request-id` that resumes, and how to apply the whole file.
 
 **Cost.** An unrelated file that shares such a batch with a stopped import from its path needs a `--request-id`.
 
-**What remains.** Common batches of only attributes, flags, overrides, maintenance and host moves are applied again.
+Common batches of the other kinds are [checked by a dry run](edited-import-overwrote-a-later-change.md).
 
 **Test.** `test_import_resumption.py`: `test_edit_of_an_applied_line_grants_a_revoked_client_only_on_request`.
 

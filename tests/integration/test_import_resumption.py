@@ -421,10 +421,51 @@ def test_interrupted_import_resumes_after_a_file_that_has_all_its_applied_batche
 def test_file_that_shares_one_batch_with_an_abandoned_import_is_applied_completely(ctl, tmp_path, prefix, common_index):
     commands = make_attributes(prefix, 2)
     ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 1", 4)
-    overwrite_attributes(ctl, prefix, 2)
+    ctl.cluster.apply_command(commands[1 - common_index] | {"value": "later"})
     commands[1 - common_index]["value"] = "other"
     assert ctl.get_json(f"import {write_commands(tmp_path, commands)} --batch-size 1")["resumed_count"] == 0
     assert list_values(ctl, prefix) == [command["value"] for command in commands]
+
+
+@pytest.mark.parametrize("common_index", [0, 1])
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_common_batch_overwrites_a_later_value_only_on_request(ctl, tmp_path, prefix, common_index, is_resumed):
+    commands = make_attributes(prefix, 2)
+    command = f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 1"
+    ctl.run_command(command, 4)
+    overwrite_attributes(ctl, prefix, 2)
+    commands[1 - common_index]["value"] = "other"
+    write_commands(tmp_path, commands)
+    import_id = re.search(r"--request-id (\S+)", ctl.run_command(command, 2).stderr)[1]
+    assert list_values(ctl, prefix) == ["later"] * 2
+    result = ctl.get_json(f"{command} --request-id {import_id if is_resumed else prefix}")
+    assert result["resumed_count"] == is_resumed
+    commands[common_index]["value"] = "later" if is_resumed else "imported"
+    assert list_values(ctl, prefix) == [command["value"] for command in commands]
+
+
+@pytest.mark.parametrize("daemon_id, kind", list(enumerate(["flag", "override", "maintenance", "move", "removal"], 60)))
+def test_edit_of_an_applied_line_reverts_no_later_change(ctl, tmp_path, prefix, daemon_id, kind):
+    host = f"edited-{kind}"
+    ctl.run_command(f"daemon create {daemon_id} --host {host} --rack r --weight 1")
+    ctl.run_command(f"pool create {host} --pg-count 1 --size 1 --force")
+    flag, pg = {"flag": "noin", "scope": f"host:{host}"}, {"pool": host, "pg": 0}
+    move, attribute = {"type": "host.move", "host": host}, {"scope": f"host:{host}", "key": "k"}
+    ctl.cluster.apply_command(attribute | {"type": "attribute.set", "value": "earlier"})
+    common_command, later_command = {
+        "flag": (flag | {"type": "flag.set"}, flag | {"type": "flag.unset"}),
+        "override": (pg | {"type": "override.set", "daemons": [daemon_id]}, pg | {"type": "override.remove"}),
+        "maintenance": tuple({"type": f"maintenance.{verb}", "scope": f"host:{host}"} for verb in ("enter", "exit")),
+        "move": (move | {"rack": "imported"}, move | {"rack": "later"}),
+        "removal": (attribute | {"type": "attribute.remove"}, attribute | {"type": "attribute.set", "value": "later"}),
+    }[kind]
+    path = write_commands(tmp_path, [common_command, *make_attributes(prefix, 1), UNSAFE_COMMAND])
+    assert "line 3" in ctl.run_command(f"import {path} --batch-size 1", 4).stderr
+    later_index = ctl.cluster.apply_command(later_command)["log_index"]
+    write_commands(tmp_path, [common_command, *make_attributes(prefix, 1, "edited")])
+    assert "--request-id" in ctl.run_command(f"import {path} --batch-size 1", 2).stderr
+    results = ctl.get_json(f"command list --since {later_index}")["items"]
+    assert not [result for result in results if result["request_id"].startswith("import-")]
 
 
 @pytest.mark.parametrize("choice", ["resume", "new_id", "delete_link"])
@@ -472,6 +513,19 @@ def test_import_resumes_after_an_edit_of_a_batch_that_was_in_flight(ctl, tmp_pat
     write_commands(tmp_path, commands)
     ctl.run_command(command)
     assert list_values(ctl, prefix) == ["later"] * 3
+
+
+@pytest.mark.parametrize("is_last_batch_sent", [False, True])
+def test_edit_before_a_batch_that_was_in_flight_does_not_repeat_it(
+    ctl, tmp_path, prefix, monkeypatch, is_last_batch_sent
+):
+    commands = make_attributes(prefix, 2)
+    command = f"import {write_commands(tmp_path, commands)} --batch-size 1"
+    run_import_with_interruption(ctl, monkeypatch, command, 1, is_last_batch_sent)
+    overwrite_attributes(ctl, prefix, 2)
+    write_commands(tmp_path, [commands[0] | {"value": "edited"}, commands[1]])
+    ctl.run_command(command, 2 if is_last_batch_sent else 0)
+    assert list_values(ctl, prefix) == (["later"] * 2 if is_last_batch_sent else ["edited", "imported"])
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

@@ -9,8 +9,9 @@ import sys
 import time
 from typing import Any
 
+from clustermap import RejectedError
 from clustermapctl import output
-from clustermapctl.command_files import locate_errors, read_commands
+from clustermapctl.command_files import flatten_commands, locate_errors, read_commands
 from clustermapctl.import_batches import Batch, BatchSplitter, build_command
 from clustermapctl.import_checkpoint import CheckpointChangedError
 from clustermapctl.import_log import ImportLog, open_import_log
@@ -21,6 +22,8 @@ from clustermapctl.values import MAX_BATCH_SIZE
 from clustermapctl.writes import confirm_commands
 
 _LOG_PROGRESS_INTERVAL_S = 2
+# A repeated command of these kinds can restore a removed credential or pool, or lift a later fence.
+_UNREPEATABLE_KINDS = {"agent", "blocklist", "client", "daemon", "pool", "relay", "token"}
 
 
 def import_file(invocation: Invocation) -> Any:
@@ -39,7 +42,9 @@ def import_file(invocation: Invocation) -> Any:
     commands = [entry.command for entry in entries]
     confirm_commands(invocation, commands)
     summary: dict[str, object] = {"status": "applied", "command_count": len(entries)}
-    with open_import_log(invocation, commands, functools.partial(_may_adopt_log, invocation, splitter)) as log:
+    may_adopt_log = functools.partial(_may_adopt_log, invocation, splitter)
+    may_repeat_batches = functools.partial(_may_repeat_batches, invocation, splitter)
+    with open_import_log(invocation, commands, may_adopt_log, may_repeat_batches) as log:
         invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
         progress = ImportProgress(invocation.client, splitter, log)
         submissions: dict[Batch, tuple[int, Any]] = {}
@@ -74,6 +79,22 @@ def _may_adopt_log(invocation: Invocation, splitter: BatchSplitter, log: ImportL
     except UsageError:
         return False  # The outcome of a batch that this file lacks is unknown.
     return log.is_unused()
+
+
+def _may_repeat_batches(invocation: Invocation, splitter: BatchSplitter, log: ImportLog) -> bool:
+    """True if the applied batches of `log` that this file has would change nothing, and so revert no later command."""
+    if log.has_unresolved_batch():
+        ImportProgress(invocation.client, splitter, log).resolve_last_request()
+    for command_range in log.list_common_ranges():
+        batch = build_command(splitter.entries[command_range.start:command_range.stop], invocation.options.force)
+        if any(command["type"].partition(".")[0] in _UNREPEATABLE_KINDS for command in flatten_commands([batch])):
+            return False
+        try:
+            if invocation.client.preview_command(batch)["change_count"]:
+                return False
+        except RejectedError:
+            return False
+    return True
 
 
 def _apply_batches(

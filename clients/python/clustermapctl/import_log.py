@@ -12,12 +12,8 @@ from typing import Any, NamedTuple
 
 from clustermap.transport import encode_body, generate_request_id
 from clustermapctl import output
-from clustermapctl.command_files import flatten_commands
 from clustermapctl.import_batches import Batch
 from clustermapctl.operation import Invocation, UsageError
-
-# A repeated command of these kinds can restore a removed credential or pool, or lift a later fence.
-_UNREPEATABLE_KINDS = {"agent", "blocklist", "client", "daemon", "pool", "relay", "token"}
 
 
 def _compute_digest(values: list[Any]) -> str:
@@ -79,14 +75,18 @@ class ImportLog:
         """True if a batch is applied and not completed."""
         return not self._read_batches().keys().isdisjoint(dict(self._read_applications()))
 
-    def has_unrepeatable_batch(self) -> bool:
-        """True if this file has an applied, uncompleted batch with a command of `_UNREPEATABLE_KINDS`."""
-        return any(
-            command["type"].partition(".")[0] in _UNREPEATABLE_KINDS
+    def has_unresolved_batch(self) -> bool:
+        """True if this file has the batch of `unresolved_request_id`."""
+        batch = self._read_batches().get((self.unresolved_request_id or "").rpartition("-")[0])
+        return batch is not None and batch.is_in_file
+
+    def list_common_ranges(self) -> list[range]:
+        """Returns the command indexes of each applied, uncompleted batch that this file has."""
+        return [
+            batch.command_range
             for prefix, batch in self._read_batches().items()
             if batch.is_in_file and prefix in self.indexes_by_prefix
-            for command in flatten_commands(self._commands[index] for index in batch.command_range)
-        )
+        ]
 
     def is_unused(self) -> bool:
         """True if it has no batch that a new import with its id could take for one of its own."""
@@ -165,7 +165,10 @@ class ImportLog:
 
 
 def _select_link(
-    logs_by_link: dict[str, ImportLog], open_files: contextlib.ExitStack, may_adopt_link: Callable[[str], bool]
+    logs_by_link: dict[str, ImportLog],
+    open_files: contextlib.ExitStack,
+    may_adopt_link: Callable[[str], bool],
+    may_repeat_batches: Callable[[ImportLog], bool],
 ) -> str | None:
     """Returns the link of the import that this file resumes. Unrelated files may have one path, such as "-"."""
     ranks = [(rank, link) for link, log in logs_by_link.items() if (rank := log.compute_rank())]
@@ -175,12 +178,14 @@ def _select_link(
             return link
     # An edited file must skip the common batches, an unrelated one must apply them, and the two are indistinguishable.
     for link, log in logs_by_link.items():
-        if log.has_unrepeatable_batch() and log.try_lock(open_files):
-            raise UsageError(
-                "the file has some, but not all, of the batches that a stopped import from this path has applied; "
-                f"pass --request-id {log.import_id} to skip the unchanged batches; to apply the whole file, pass a "
-                f"new --request-id or delete {link}"
-            )
+        with contextlib.ExitStack() as lock:
+            has_common_batch = log.list_common_ranges() or log.has_unresolved_batch()
+            if has_common_batch and log.try_lock(lock) and not may_repeat_batches(log):
+                raise UsageError(
+                    "the file has some, but not all, of the batches that a stopped import from this path has applied; "
+                    f"pass --request-id {log.import_id} and that import's --batch-size to skip the unchanged batches; "
+                    f"to apply the whole file, pass a new --request-id or delete {link}"
+                )
     # The first batch may have been corrected, and release 0.4 has no log.
     for link, log in logs_by_link.items():
         with contextlib.ExitStack() as lock:
@@ -192,11 +197,15 @@ def _select_link(
 
 @contextlib.contextmanager
 def open_import_log(
-    invocation: Invocation, commands: list[Any], may_adopt_log: Callable[[ImportLog, bool], bool]
+    invocation: Invocation,
+    commands: list[Any],
+    may_adopt_log: Callable[[ImportLog, bool], bool],
+    may_repeat_batches: Callable[[ImportLog], bool],
 ) -> Iterator[ImportLog]:
     """The id is --request-id, or else one that is stored until the import of this file to this cluster succeeds.
 
     `may_adopt_log` decides on an unused log. Its second argument is true if release 0.4 has stored the id.
+    `may_repeat_batches` decides on a stopped import that the file does not resume, although they have a common batch.
     """
     directory = os.path.join(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "clustermapctl")
     new_id = generate_request_id()
@@ -217,7 +226,10 @@ def open_import_log(
                     with contextlib.suppress(FileNotFoundError):
                         logs_by_link[link] = read_log(os.readlink(link))
                 link_path = _select_link(
-                    logs_by_link, open_files, lambda link: may_adopt_log(logs_by_link[link], link == link_prefix)
+                    logs_by_link,
+                    open_files,
+                    lambda link: may_adopt_log(logs_by_link[link], link == link_prefix),
+                    may_repeat_batches,
                 )
                 if link_path:
                     log = logs_by_link[link_path]
