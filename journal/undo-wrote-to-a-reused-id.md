@@ -27,7 +27,7 @@ leader makes eleven substring searches in each command.
 
 An independent model raced `undo` with a removal and a creation 70 times each before and after the finalization, with no wrong
 record after the second fix, and tried eight kinds of later commands. One that repeats the host or the rack of a scope's only
-daemon is rejected needlessly.
+daemon [was rejected needlessly](undo-counted-a-command-without-effect.md).
 
 Another measured the cost: `undo` of a host's flag took 0.3 s while eight clients each sent `daemon.update` for another daemon every
 0.1 s, and failed after 30 s when they did not pause.

@@ -359,3 +359,56 @@ def test_move_of_a_host_is_undone_with_the_flag_of_its_new_rack(ctl):
     log_index = apply_alone(ctl, "host move host73 rack74")
     apply_alone(ctl, f"undo {apply_alone(ctl, f'undo {log_index} --yes')} --yes")
     assert ctl.get_json("daemon show 73")["item"]["rack"] == "rack74"
+
+
+@pytest.mark.parametrize(
+    "daemon_id, scope, later_commands, exit_code",
+    [
+        (80, "host:host80", ["daemon update 80 --host host80"], 0),
+        (81, "rack:rack81", ["host move host81 rack81", "daemon update 81 --rack rack81"], 0),
+        (82, "host:host82", ["daemon update 82 --host host82 --device-class ssd"], 0),
+        (83, "rack:rack83", ["daemon update 83 --host host83 --rack rack83 --device-class ssd"], 0),
+        (84, "host:host84", ["daemon update 84 --host other84", "daemon update 84 --host host84"], 4),
+        (85, "rack:rack85", ["host move host85 other85", "host move host85 rack85"], 4),
+    ],
+)
+def test_command_that_repeats_a_location_does_not_replace_its_scope(ctl, daemon_id, scope, later_commands, exit_code):
+    ctl.run_command(f"daemon create {daemon_id} --host host{daemon_id} --rack rack{daemon_id} --weight 1")
+    apply_alone(ctl, f"flag set noin {scope}")
+    log_index = apply_alone(ctl, f"flag unset noin {scope}")
+    for command in later_commands:
+        apply_alone(ctl, command)
+    ctl.run_command(f"undo {log_index} --yes", exit_code)
+    assert (scope in [item["scope"] for item in list_flags(ctl)]) == (exit_code == 0)
+
+
+def test_host_that_a_batch_vacates_and_fills_again_gets_no_flag(ctl):
+    ctl.run_command("daemon create 86 --host host86 --rack rack0 --weight 1")
+    apply_alone(ctl, "flag set noin host:host86")
+    log_index = apply_alone(ctl, "flag unset noin host:host86")
+    updates = [{"type": "daemon.update", "id": 86, "host": host} for host in ("other86", "host86")]
+    apply_alone(ctl, "command submit -", input_text=json.dumps(updates))
+    assert "has been removed or replaced" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
+
+
+@pytest.mark.parametrize(
+    "daemon_id, command, exit_code",
+    [(87, "daemon reweight 87 2", 0), (88, "daemon update 88 --host later88", 4)],
+)
+def test_update_without_effect_prevents_only_the_undo_of_a_location(ctl, daemon_id, command, exit_code):
+    apply_alone(ctl, f"daemon create {daemon_id} --host host{daemon_id} --rack rack0 --weight 1")
+    log_index = apply_alone(ctl, command)
+    host = ctl.get_json(f"daemon show {daemon_id}")["item"]["host"]
+    apply_alone(ctl, f"daemon update {daemon_id} --host {host}")
+    ctl.run_command(f"undo {log_index} --yes", exit_code)
+    item = ctl.get_json(f"daemon show {daemon_id}")["item"]
+    assert (item["host"], item["weight"]) == (host, 1)
+
+
+def test_history_does_not_attribute_a_deletion_to_a_later_command_without_effect(ctl):
+    ctl.run_command("daemon create 89 --host host89 --rack rack89 --weight 1")
+    apply_alone(ctl, "flag set noin host:host89")
+    log_index = apply_alone(ctl, "flag unset noin host:host89")
+    apply_alone(ctl, "host move host89 rack89")
+    row = ctl.get_json("history flag noin host:host89")["items"][0]
+    assert row["log_index"] == log_index and "commands" not in row

@@ -116,7 +116,7 @@ def iterate_results(client: Client, first_log_index: int, **filters: str) -> Ite
 
 
 def list_epoch_results(client: Client, epoch: int, earlier_log_index: int, later_log_index: int = 0) -> list[Any]:
-    """Returns the retained commands that were applied in `epoch`. None of them precedes `earlier_log_index`.
+    """Returns the retained commands that may have changed `epoch`. None of them precedes `earlier_log_index`.
 
     `later_log_index`, if known, is in `epoch` or later, and shortens the search.
     """
@@ -140,4 +140,5 @@ def list_epoch_results(client: Client, epoch: int, earlier_log_index: int, later
         epoch_results += [entry for entry in results if entry["epoch"] == epoch]
         if results and results[-1]["epoch"] > epoch:
             break
-    return epoch_results
+    # A command without effect has the current epoch, however much later it is applied.
+    return [result for result in epoch_results if result.get("has_published_writes", True)]

@@ -12,12 +12,13 @@ from clustermapctl.fence_delays import read_commit_delay_ms
 from clustermapctl.operation import Invocation
 from clustermapctl.order_condition import OrderConflictError
 from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
-from clustermapctl.record_names import RECORD_KINDS, format_changed_name
+from clustermapctl.record_names import RECORD_KINDS, format_changed_name, format_record_name
 from clustermapctl.undo_plan import UndoPlan, list_renamed_targets, list_targets, parse_visible_commands, plan_undo
 from clustermapctl.undo_references import TopologyChanges, list_topology_references
 from clustermapctl.undo_result import check_restored_items, correct_fence_ttls
 
 _CREDENTIAL_TYPES = ("agent.add", "client.grant", "relay.add")
+_LOCATION_TYPES = ("daemon.remove", "daemon.update")
 _CONTROLLER_PRINCIPALS = ("@controller", "@peering")
 # These depend on the time of the run, on its options, or on the current names of the pools.
 _VARIABLE_FIELDS = ("ttl_seconds", "if_not_removed_after", "force", "pool", "pools")
@@ -93,6 +94,17 @@ def _list_written_names(client: Client, epoch: int) -> set[str]:
     return {format_changed_name(change) for change in changes if change["kind"] in RECORD_KINDS}
 
 
+def _omit_unrelated_updates(later_commands: list[Any], commands: list[Any]) -> list[Any]:
+    """`later_commands` changed nothing, so a `daemon.update` matters only if it repeats what `commands` revert."""
+    location_commands = [command for command in commands if command["type"] in _LOCATION_TYPES]
+    names = list_targets(location_commands)
+    return [
+        command
+        for command in later_commands
+        if command["type"] != "daemon.update" or format_record_name("daemon", command) in names
+    ]
+
+
 def _check_no_later_command(client: Client, log_index: int, commands: list[Any]) -> int:
     """Returns the last log index that it has checked.
 
@@ -110,7 +122,10 @@ def _check_no_later_command(client: Client, log_index: int, commands: list[Any])
             written_names = _list_written_names(client, result["epoch"])
             topology_changes.add_written_names(written_names)
         else:
-            topology_changes.add_commands(later_commands)
+            has_effect = result.get("has_published_writes", True)
+            topology_changes.add_commands(later_commands, result["epoch"] if has_effect else None)
+            if not has_effect:
+                later_commands = _omit_unrelated_updates(later_commands, commands)
             written_names = list_renamed_targets(later_commands, [])
             if renames := list(filter(is_pool_rename, later_commands)):
                 indexes_by_name = {apply_renames(name, renames): index for name, index in indexes_by_name.items()}

@@ -3,6 +3,7 @@
 from typing import Any
 
 from clustermap import Client
+from clustermapctl import epochs
 from clustermapctl.record_names import format_record_name
 
 _SCOPED_WRITE_TYPES = ("attribute.set", "flag.set", "maintenance.enter")
@@ -16,25 +17,33 @@ def list_topology_references(commands: list[Any]) -> list[str]:
     return sorted(scope for scope in scopes if scope.startswith(("daemon:", "host:", "rack:")))
 
 
+def _has_relocation(client: Client, epoch: int, daemon: Any, field_names: tuple[str, ...]) -> bool:
+    """True if `daemon` may have had other values of `field_names` before `epoch`."""
+    return any(
+        (change.get("previous_item") or {}).get(name) != daemon[name]
+        for change in epochs.read_epochs(client, epoch, epoch, kind="daemon")[0]["changes"]
+        if change["kind"] == "daemon" and (change["item"] or {}).get("id") == daemon["id"]
+        for name in field_names
+    )
+
+
 class TopologyChanges:
     """Collects the later commands that can have changed what an id or a name refers to."""
 
     def __init__(self) -> None:
         self._recreated_names: set[str] = set()
-        self._rehosted_names: set[str] = set()
-        self._reracked_names: set[str] = set()
-        self._moved_hosts: set[str] = set()
+        # By "daemon ID" or "host NAME", the epoch and each command that names a location for it.
+        self._locations: dict[str, list[tuple[int | None, Any]]] = {}
 
-    def add_commands(self, commands: list[Any]) -> None:
+    def add_commands(self, commands: list[Any], epoch: int | None) -> None:
+        """`epoch` is None if `commands` changed nothing."""
         for command in commands:
             if command["type"] in ("daemon.create", "daemon.remove"):
                 self._recreated_names.add(format_record_name("daemon", command))
-            elif command["type"] == "daemon.update" and "host" in command:
-                self._rehosted_names.add(format_record_name("daemon", command))
-            elif command["type"] == "daemon.update" and "rack" in command:
-                self._reracked_names.add(format_record_name("daemon", command))
+            elif command["type"] == "daemon.update":
+                self._locations.setdefault(format_record_name("daemon", command), []).append((epoch, command))
             elif command["type"] == "host.move":
-                self._moved_hosts.add(command["host"])
+                self._locations.setdefault(f"host {command['host']}", []).append((epoch, command))
 
     def add_written_names(self, record_names: set[str]) -> None:
         """For a redacted command, which may have recreated each daemon among `record_names`."""
@@ -49,12 +58,23 @@ class TopologyChanges:
         kind, _, name = scope.partition(":")
         if kind == "daemon":
             return f"daemon {name}" in self._recreated_names
-        added_names = self._recreated_names | self._rehosted_names | (self._reracked_names if kind == "rack" else set())
-        moved_hosts = self._moved_hosts if kind == "rack" else set()
-        if not (added_names or moved_hosts):
+        if not (self._recreated_names or self._locations):
             return False
         # A host or a rack ends with its last daemon. The service rejects a write to one that does not exist.
         daemons = client.read_list("/v1/daemons", {kind: name, "consistency": "linearizable"})["items"]
-        return bool(daemons) and all(
-            format_record_name("daemon", daemon) in added_names or daemon["host"] in moved_hosts for daemon in daemons
-        )
+        return bool(daemons) and all(self._has_arrived_later(client, daemon, kind) for daemon in daemons)
+
+    def _has_arrived_later(self, client: Client, daemon: Any, kind: str) -> bool:
+        """True if a later command may have put `daemon` in its current host or rack, as `kind` selects."""
+        if (record_name := format_record_name("daemon", daemon)) in self._recreated_names:
+            return True
+        field_names = ("host", "rack") if kind == "rack" else ("host",)
+        locations = self._locations.get(record_name, [])
+        if kind == "rack":
+            locations = locations + self._locations.get(f"host {daemon['host']}", [])
+        locations = [(epoch, command) for epoch, command in locations if command.keys() & field_names]
+        # An epoch has only the net effect, which omits a daemon that has left and returned.
+        if any(command.get(name, daemon[name]) != daemon[name] for _, command in locations for name in field_names):
+            return True
+        changed_epochs = sorted({epoch for epoch, _ in locations if epoch})
+        return any(_has_relocation(client, epoch, daemon, field_names) for epoch in changed_epochs)
