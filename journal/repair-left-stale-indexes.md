@@ -14,8 +14,7 @@ by host or pool had an empty item.
 Between the two commands, one may still fault.
 
 **Limit.** A worker of release 0.4 would compute another result, so nothing is rebuilt while a member offers a module
-other than the active one. The tool says so, and the finalization or a repetition rebuilds the records. After a change of
-leader, the tool may warn of a reused request id although the rebuild has applied.
+other than the active one. The tool says so, and the finalization or a repetition rebuilds the records.
 
 **Independent test.** A model tried undecodable records, killed leaders and mixed clusters, and found two regressions of the first
 condition, which only required one release or an upgraded leader. After a restore of a 0.4 backup on new machines, the members

@@ -108,11 +108,9 @@ std::optional<Digest> compute_retry_hash(const pb::Command& command) {
 
 // A trimmed result has only a prefix of its hash.
 bool matches_result(const Digest& retry_hash, const pb::CommandResult& result) {
-  if (is_activation_result(result)) return retry_hash == compute_activation_hash(is_rollback_result(result));
-  // With a request id, this is a finalization whose module was already active.
-  if (result.kind() == pb::Command::CONTINUE_MIGRATION)
-    return retry_hash == compute_activation_hash(/*is_rollback=*/false);
-  return result.kind() == pb::Command::CANCEL || to_view(retry_hash).starts_with(result.body_sha256());
+  // This comes first because the rebuild after a repair has the kind of an activation, and is compared by description.
+  if (result.kind() == pb::Command::CANCEL || to_view(retry_hash).starts_with(result.body_sha256())) return true;
+  return is_activation_result(result) && retry_hash == compute_activation_hash(is_rollback_result(result));
 }
 
 void set_answer(pb::SubmitAnswer& answer, const pb::CommandResult& result, const std::optional<Digest>& retry_hash) {

@@ -4,6 +4,9 @@ import subprocess
 
 from harness import BINARY_DIRECTORY
 from harness.agents import create_key_file
+from harness.replica_connection import make_local_command
+from harness.scripted_replica import get_message_type
+from test_final_outcomes import submit_commands
 from test_restore import list_items
 
 
@@ -34,3 +37,17 @@ def test_deletion_leaves_no_index_entry(create_cluster, tmp_path):
     assert list_items(cluster, "clients?pool=p") == []
     create_host_daemon(cluster, 2)
     cluster.apply_command({"type": "pool.delete", "name": "p", "confirm": "p", "force": True})
+
+
+def test_rebuild_that_is_sent_again_to_a_new_leader_gets_its_result(create_cluster):
+    """A member repeats an unanswered submission after a change of leader."""
+    cluster = create_cluster(member_count=3)
+    rebuild = make_local_command(b"", kind="REPAIR", description=b'{"type":"repair.rebuild"}')
+    leader = cluster.wait_for_leader()
+    [first_answer] = submit_commands(leader, [rebuild])
+    assert first_answer.result.kind == get_message_type("Command").CONTINUE_MIGRATION
+    leader.kill()
+    new_leader = cluster.wait_for_leader()
+    answers = submit_commands(new_leader, [rebuild, rebuild | {"description": b'{"type":"repair"}'}])
+    assert answers[0] == first_answer
+    assert answers[1].refused.code == b"request_id_reused"
