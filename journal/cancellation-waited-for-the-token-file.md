@@ -11,11 +11,15 @@ It also asked again for an index that it knew a majority had recorded.
 **Fix.** An index up to `majority_recorded_index` needs no request. Once the member has installed a cancelled command, it waits only for the
 last change of a token, a revocation record or the members up to that command. A member that has not installed it within 100 ms asks as before.
 
-**Open.** After a restart or a snapshot, a member does not know the index of that change, and assumes its installed index. A change that the
-majority cannot record delays later cancellations too. Reading the command's body would narrow both, but the trail may have trimmed it, and
-that was not tried.
+**After a restart, a snapshot or an unrecorded change.** A member then assumes that a credential changed at its installed index, or knows
+of a change that the majority cannot record, so later cancellations still got 504. It now also reads the cancelled command from its audit
+trail, on the history thread, and answers at once if the command itself would not have waited. That costs one read for each such cancellation.
 
-**Test.** `tests/integration/test_unwritable_token_files.py`: two tests fail without the fix, and the third is the expected failure.
+**Open.** If the trail has trimmed the command's body, or the member has not downloaded it yet, nothing shows that it is no revocation, and
+the cancellation waits as before. Storing that fact with each result would change the format of the archive of trimmed results.
+
+**Test.** `tests/integration/test_unwritable_token_files.py`. Two tests fail without the first fix and two without the second, and
+`test_cancellation_of_a_trimmed_ordinary_command_gets_its_result` is the expected failure.
 
 An independent model compared each answer, retry and cancellation of about 270 revocations with the members' files, during failing
 writes, kills and restores and next to a member of 0.4, tried a snapshot and a member's removal, and found no early acknowledgement.

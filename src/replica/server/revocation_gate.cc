@@ -15,11 +15,21 @@ constexpr std::chrono::milliseconds kIndexSyncTimeout{1000};
 // A member of release 0.4 sends no `recorded_index`. It starts to write the files within 200 ms of an installation.
 constexpr std::chrono::milliseconds kUnconfirmedRecordingTime{600};
 
-bool may_revoke_credential(const pb::Command& command) {
-  if (command.kind() == pb::Command::REMOVE_MEMBER) return true;
-  if (command.kind() != pb::Command::MAP)
-    return command.kind() == pb::Command::REPAIR || command.kind() == pb::Command::CANCEL;
-  return may_contain_revocation(command.body());
+bool may_revoke_credential(pb::Command::Kind kind, std::string_view body) {
+  if (kind == pb::Command::MAP) return may_contain_revocation(body);
+  return kind == pb::Command::REMOVE_MEMBER || kind == pb::Command::REPAIR || kind == pb::Command::CANCEL;
+}
+
+// Also true if `history` lacks the result or the body of the command at `command_index`.
+bool may_have_revoked_credential(const store::History& history, CommandIndex command_index) {
+  pb::ReplicaRequest request;
+  request.mutable_list_results()->set_first_command_index(command_index);
+  request.mutable_list_results()->set_limit(1);
+  if (history.needs_missing_rows(request)) return true;
+  const pb::ReplicaEvent::Results page = history.list_results(request.list_results());
+  if (page.results().empty() || page.results(0).command_index() != command_index) return true;
+  const pb::CommandResult& result = page.results(0);
+  return result.body().empty() || may_revoke_credential(result.kind(), result.body());
 }
 
 bool is_applied(const pb::SubmitAnswer& answer) { return answer.has_result() && !answer.result().has_error(); }
@@ -42,7 +52,8 @@ pb::CommandError make_timeout_error(const pb::PaxosConfiguration& configuration,
 void RevocationGate::submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
   std::vector<int> answer_indexes;
   for (int index = 0; index < submit.commands_size(); ++index) {
-    if (may_revoke_credential(submit.commands(index))) answer_indexes.push_back(index);
+    const pb::Command& command = submit.commands(index);
+    if (may_revoke_credential(command.kind(), command.body())) answer_indexes.push_back(index);
   }
   const bool is_own_removal = std::ranges::all_of(answer_indexes, [&](int index) {
     return submit.commands(index).kind() == pb::Command::REMOVE_MEMBER &&
@@ -165,12 +176,32 @@ void RevocationGate::confirm_other_releases(DelayedReply& delayed, net::Clock::t
   }
 }
 
-void RevocationGate::lower_cancellation_index(DelayedReply& delayed, net::Clock::time_point now) const {
+void RevocationGate::lower_cancellation_index(DelayedReply& delayed, net::Clock::time_point now) {
   if (!delayed.is_cancellation || node_.get_store().get_state().installed_command_index() < delayed.command_index)
     return;
   delayed.is_cancellation = false;
   delayed.command_index = std::min(delayed.command_index, node_.get_credential_change_index());
   delayed.next_request_time = now;
+  if (delayed.command_index <= node_.get_majority_recorded_index()) return;
+  for (const int index : std::vector(delayed.answer_indexes))
+    check_cancelled_command(delayed.reply.answers(index).result().command_index());
+}
+
+void RevocationGate::check_cancelled_command(CommandIndex command_index) {
+  const auto may_be_revocation = std::make_shared<bool>(true);
+  const auto read_command = [command_index, may_be_revocation](const store::History& history) {
+    *may_be_revocation = may_have_revoked_credential(history, command_index);
+  };
+  host_.read_history(node_.get_store().get_history(), read_command, [this, command_index, may_be_revocation] {
+    if (*may_be_revocation) return;
+    for (DelayedReply& delayed : delayed_replies_) {
+      const auto has_command = [&](int index) {
+        return delayed.reply.answers(index).result().command_index() == command_index;
+      };
+      if (std::erase_if(delayed.answer_indexes, has_command) > 0 && delayed.answer_indexes.empty())
+        delayed.deadline = net::Clock::now();
+    }
+  });
 }
 
 void RevocationGate::collect_confirmations(DelayedReply& delayed, net::Clock::time_point now) {

@@ -10,8 +10,8 @@ namespace clustermap::replica {
 // Delays the answer to a revocation until a majority of the members has it in the files that outlive their stores.
 class RevocationGate {
  public:
-  RevocationGate(MemberId member_id, Node& node, PeerNetwork& peers, Revocations& revocations)
-      : member_id_(member_id), node_(node), peers_(peers), revocations_(revocations) {}
+  RevocationGate(MemberId member_id, Node& node, Host& host, PeerNetwork& peers, Revocations& revocations)
+      : member_id_(member_id), node_(node), host_(host), peers_(peers), revocations_(revocations) {}
 
   // As Node::submit_commands(). The outcome of an applied revocation that no majority records in time is unknown.
   void submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply);
@@ -49,7 +49,9 @@ class RevocationGate {
   void confirm_index(MemberId sender_id, CommandIndex recorded_index);
   void handle_refusal(MemberId sender_id, const pb::PeerMessage& message);
   // An answer does not show whether the cancelled command is a revocation, but its installation does.
-  void lower_cancellation_index(DelayedReply& delayed, net::Clock::time_point now) const;
+  void lower_cancellation_index(DelayedReply& delayed, net::Clock::time_point now);
+  // Stops the wait of every answer for `command_index`, if the audit trail shows that the command revokes nothing.
+  void check_cancelled_command(CommandIndex command_index);
   void collect_confirmations(DelayedReply& delayed, net::Clock::time_point now);
   void confirm_other_releases(DelayedReply& delayed, net::Clock::time_point now) const;
   // Returns true once it has called the handler.
@@ -57,6 +59,7 @@ class RevocationGate {
 
   MemberId member_id_;
   Node& node_;
+  Host& host_;
   PeerNetwork& peers_;
   Revocations& revocations_;
   std::list<DelayedReply> delayed_replies_;

@@ -89,7 +89,7 @@ class Server final : private Host {
   WorkerClient worker_;
   PeerNetwork peers_;
   OldCopyNotifier old_copy_notifier_{loop_, tls_context_, config_, node_.get_core(), check_peer_};
-  RevocationGate revocation_gate_{config_.member_id, node_, peers_, revocations_};
+  RevocationGate revocation_gate_{config_.member_id, node_, *this, peers_, revocations_};
   RoleService roles_;
   PublishedEpochFile published_epoch_file_{loop_, config_, node_, roles_};
   FreeSpaceMonitor free_space_monitor_{loop_, config_};
