@@ -29,3 +29,17 @@ only refusing every unforced `undo` of `pool.create` would cover it. `test_pool_
 expected failure.
 
 An independent model checked that the replaced test required only the absence of that wait, and that another still covers the deletion.
+
+**Why the service cannot close it.** A daemon acknowledges a write without asking the service. A run in which it first writes after its last
+report, and one in which it does not, therefore send the same messages until the deletion commits. Any check answers both alike, and a longer
+wait only moves the last report. So the writer must be stopped first, by a map state that it has confirmed. A model tried each candidate:
+
+| Candidate | Result |
+| --- | --- |
+| A quota of 1 byte | The empty pool was not `full` after 12 s. That flag follows the reports, so it is set only after the write |
+| `pool.set_full` | 403 even for an admin, because only the controller sends it |
+| `pause` with the scope `pool:NAME` | 422: a flag's scope is the cluster, a rack or a host |
+| `pause` for the cluster | Rejected by reasoning. It suspends the I/O of every VM for 15 s, and stays set if the tool is killed |
+
+A new state of a pool would bind only storage systems that implement it, and the daemons of 0.4 do not. For those that do, it adds nothing
+to `authorize_client`: a writer that is authorized by the map needs a grant, which `undo` already covers. Every write of the example store is.
