@@ -9,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
+from harness.known_issues import is_reached_within
 from harness.pools import create_pool
 from harness.subscribers import create_daemon, send_hello
 from harness.upgrades import finalize_upgrade, replace_program, switch_module
@@ -108,7 +109,9 @@ def test_old_program_that_returns_before_a_boot_by_peering_passes_no_barrier(cre
     target = f"/v1/barrier?epoch={epoch}&timeout_ms=100"
     assert new_member.get(target).status == 504
     wait_until(lambda: old_member.get(f"/v1/status?min_epoch={epoch}").status == 200, "the old member's epoch")
-    if old_member.get(target).status == 200:
+    # A single request can exceed `timeout_ms` on a loaded machine, which would hide the known issue.
+    if is_reached_within(lambda: old_member.get(target).status == 200, timeout_s=15):
+        assert new_member.get(target).status == 504
         raise KnownIssue("the barrier passed, although daemon 0 may still serve")
 
 

@@ -37,6 +37,10 @@ def wait_for_barrier_answer(store, epoch, timeout_ms):
     return wait_until(get_answer, "an answer of the gateway")
 
 
+def try_fenced_write(primary):
+    return primary.write_object(NAME, "fenced") == {"result": {}}
+
+
 def stop_unrelated_daemons(store, acting_daemons, daemon_count):
     """Returns once `acting_daemons` hold the mark-downs."""
     daemons = [daemon for daemon in store.daemons if daemon not in acting_daemons][:daemon_count]
@@ -85,7 +89,11 @@ def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster,
                 command["public_key"] = create_key_file(store.cluster.directory / "new.pem")
             store.apply_command("batch", commands=[command | {"id": daemon.id} for daemon in daemons])
             assert request_barrier(store, epoch, 50_000)["reached"]
-            check_promise(primary.write_object(NAME, "fenced") != {"result": {}}, "the fenced instance wrote")
+            has_written = try_fenced_write(primary)
+            if peer_state == "isolated_majority":
+                # A single write can fail by a timeout or a late lease renewal, although the primary has not stopped.
+                has_written = has_written or is_reached_within(lambda: try_fenced_write(primary), 30)
+            check_promise(not has_written, "the fenced instance wrote")
 
 
 @pytest.mark.parametrize("command_type", ["daemon.mark_lost", "daemon.remove"])
@@ -143,7 +151,7 @@ def test_lost_acting_set_stops_although_daemons_that_were_out_have_returned(crea
             mark_daemons(store, "daemon.mark_down", daemons)
             mark_daemons(store, "daemon.mark_lost", daemons)
             is_reached = request_barrier(store, epoch, 50_000)["reached"]
-            has_written = is_reached_within(lambda: primary.write_object(NAME, "fenced") == {"result": {}}, 30)
+            has_written = is_reached_within(lambda: try_fenced_write(primary), 30)
             check_promise(not (is_reached and has_written), "the fenced instance wrote")
 
 

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from harness import wait_until
-from harness.known_issues import check_promise, mark_known_issue
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from object_store.store import POOL_NAME, SETTINGS, Daemon, Store
 from object_store.test_store_peers import NAME, create_epoch, move_pg, start_daemons, stop_daemons
 from object_store.test_store_restore import restore_map, resume_io, save_backup
@@ -167,7 +167,8 @@ def test_pg_waits_for_a_daemon_that_served_alone_while_all_others_were_cut_off_f
                 daemon.agent.start()
         store.start_daemons(other_daemons)
         resume_io(store)
-        wait_for_end_of_peering(store, missing_ids="[2]")
+        # A logged attempt that lacked daemon 2 does not show that the next one waits too.
+        is_reached_within(lambda: bool(store.list_results(type="get", name=NAME)), 60)
         start_daemons(store, 2)
         check_promise(store.client.read_object(NAME) == value, "the acknowledged write is lost")
 
