@@ -10,6 +10,8 @@ constexpr Duration kSlowSyncDelay = std::chrono::milliseconds(20);
 // Scheduling alone can delay a sync by this time.
 constexpr Duration kMinOverdueDelay = std::chrono::milliseconds(2);
 constexpr int kOverdueFactor = 4;
+// A pending write is held in several copies, so this many of its bytes retain as much as a small write does.
+constexpr uint64_t kBytesPerPendingWrite = 512;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ SealAnnouncer::SealAnnouncer(const Context& context, Stage stage)
 
 void SealAnnouncer::add_sealed_state(uint64_t sequence, std::shared_ptr<const pb::StateUpdate> update) {
   const store::StateStore& store = context_.sequencer.get_store();
-  const uint64_t write_count = update ? update->delta().writes_size() + update->system_writes_size()
+  const uint64_t write_count = update ? update->delta().writes_size() + update->system_writes_size() +
+                                            update->ByteSizeLong() / kBytesPerPendingWrite
                                       : store.get_sealed_state().records.get_record_count();
   pending_write_count_ += write_count;
   pending_.push_back({sequence, store.get_state().seal_count(), context_.now, store.get_sealed_state(),

@@ -36,7 +36,8 @@ class SealAnnouncer {
   // positive while the disk is slow.
   Duration get_time_until_overdue() const;
   bool has_pending_states() const { return !pending_.empty(); }
-  // The writes of the unpublished states, each of which retains the memory of the records that it replaced.
+  // The writes of the unpublished states, each of which retains the memory of the records that it replaced. A large
+  // write counts several times.
   uint64_t get_pending_write_count() const { return pending_write_count_; }
 
  private:

@@ -27,7 +27,7 @@ struct Settings {
   // majority may be waiting for its vote.
   paxos::Duration history_deferral_delay = std::chrono::seconds(2);
   // A member takes no entries while the epochs that wait for its stalled disk have this many writes. Each write retains
-  // the tree nodes that it replaced, which take a few KiB.
+  // the tree nodes that it replaced, which take a few KiB. A large write counts several times.
   uint64_t max_unpublished_writes = 50'000;
   // A page of history delays other work. Only parse_settings() sets this, because a simulation must not use real time.
   store::PageTimer::Limit page_time_limit;

@@ -21,10 +21,28 @@ class CatchUp : public testing::TestWithParam<int> {
     scheduler.run_for(500ms);
   }
 
-  const Client::Request& apply_command(Machine& machine) {
-    const Client::Request& request = client.submit_command(machine, make_map_command("t/0"));
+  const Client::Request& apply_command(Machine& machine, std::string_view body = "t/0") {
+    const Client::Request& request = client.submit_command(machine, make_map_command(body));
     EXPECT_TRUE(scheduler.run_until([&] { return request.result.has_value(); }, 5s));
     return request;
+  }
+
+  // Expects that `command_count` commands with `body` fill the backlog of a follower whose disk has stalled.
+  void check_backlog_limit(int command_count, std::string_view body) {
+    Machine& leader = *cluster.find_leader();
+    Machine& follower = cluster.get_machine(leader.get_id() % 3 + 1);
+    follower.set_sync_latency(10s);
+    const auto apply_commands = [&] {
+      for (int count = 0; count < command_count; ++count) apply_command(leader, body);
+      scheduler.run_for(1s);
+      return follower.get_node()->get_published_state(replica::Stage::kChosen).epoch;
+    };
+    const EpochNumber last_queued_epoch = apply_commands();
+    EXPECT_EQ(last_queued_epoch, leader.get_node()->get_published_state().epoch);
+    for (int round = 0; round < 3; ++round) EXPECT_EQ(apply_commands(), last_queued_epoch);
+    follower.set_sync_latency(1ms);
+    const EpochNumber epoch = leader.get_node()->get_published_state().epoch;
+    EXPECT_TRUE(scheduler.run_until([&] { return follower.get_node()->get_published_state().epoch == epoch; }, 20s));
   }
 
   static const store::History& get_history(const Machine& machine) {
@@ -75,22 +93,9 @@ TEST_P(CatchUp, LeaderWithoutOldRequestIdsAppliesNoRetry) {
   EXPECT_TRUE(scheduler.run_until([&] { return !get_history(lagging).has_gaps(); }, 20s));
 }
 
-TEST_P(CatchUp, StalledDiskQueuesABoundedNumberOfStates) {
-  Machine& leader = *cluster.find_leader();
-  Machine& follower = cluster.get_machine(leader.get_id() % 3 + 1);
-  follower.set_sync_latency(10s);
-  const auto apply_commands = [&] {
-    for (int count = 0; count < 20; ++count) apply_command(leader);
-    scheduler.run_for(1s);
-    return follower.get_node()->get_published_state(replica::Stage::kChosen).epoch;
-  };
-  const EpochNumber last_queued_epoch = apply_commands();
-  EXPECT_EQ(last_queued_epoch, leader.get_node()->get_published_state().epoch);
-  for (int round = 0; round < 3; ++round) EXPECT_EQ(apply_commands(), last_queued_epoch);
-  follower.set_sync_latency(1ms);
-  const EpochNumber epoch = leader.get_node()->get_published_state().epoch;
-  EXPECT_TRUE(scheduler.run_until([&] { return follower.get_node()->get_published_state().epoch == epoch; }, 20s));
-}
+TEST_P(CatchUp, StalledDiskQueuesABoundedNumberOfStates) { check_backlog_limit(20, "t/0"); }
+
+TEST_P(CatchUp, StalledDiskQueuesFewerStatesWithLargeWrites) { check_backlog_limit(3, "t/" + std::string(4000, 'x')); }
 
 TEST(IncompleteLeader, TransfersToAMemberWhoseDiskWorks) {
   spdlog::set_level(spdlog::level::off);
