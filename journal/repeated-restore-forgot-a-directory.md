@@ -8,14 +8,15 @@ backup with that key and without the directory, made the key valid again.
 **Cause.** A restore recorded only the credentials of its own source, and the older backup lacked this one.
 
 **Fix.** A restore writes the records of each store and `tokens.bin` that it used from another directory to
-`data/survivor-*.bin`. Later restores read them as they read archived stores.
+`survivors/` in its member's directory. Later restores read them as they read archived stores. The first fix put them in the data
+directory, so they were lost with that one disk. They are now beside `tokens.bin`, and the runbook copies them to every member.
 
-**Cost.** One copy of the map for each such history, on the restoring member, until it is deleted.
+**Cost.** One copy of the map for each such history, on each member, until it is deleted.
 
-**Limit.** If that member's disk is lost too, no member's directory shows the withdrawal, and the key is valid again. Backups and
-caches do not carry the copies. Replicating them in the map was not attempted: it would add a whole map for each lost history to
-every member's memory and budget.
+Replicating the copies in the map was rejected: it would add a whole map for each lost history to every member's memory and budget.
+As for any withdrawal, a restore needs a member's directory that shows it.
 
 **Test.** `tests/integration/test_restore_limits.py`:
-`test_repeated_restore_keeps_the_withdrawals_of_a_directory_that_only_the_first_had`. The limit is the expected failure
-`test_withdrawal_outlives_the_disk_of_the_member_whose_restore_read_it`.
+`test_repeated_restore_keeps_the_withdrawals_of_a_directory_that_only_the_first_had` and
+`test_withdrawal_outlives_the_disk_of_the_member_whose_restore_read_it`; `test_runbooks.py`:
+`test_backup_from_before_a_member_replacement_is_restored`.

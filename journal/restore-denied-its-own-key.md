@@ -1,4 +1,4 @@
-# A restore denied the restoring member's own key (partly open)
+# A restore denied the restoring member's own key
 
 **Found by.** A model testing the operator's tools.
 
@@ -17,8 +17,9 @@ denied in the result, a restore of several members stops before it changes anyth
 **Independent test.** A model tried denials of a lost history, of a restored one and after a lifting, each shown only by a store, a
 cache or a `revocations.bin`, and the restore kept all of them.
 
-**Open.** A restore that is repeated before the member's first quorum revives the lifted denials of its `revocations.bin`,
-because the first restore has replaced the store beside it.
+**A repeated restore.** One that was repeated before the member's first quorum revived the lifted denials of its `revocations.bin`,
+because the first restore had replaced the store beside it. A restore now writes the new history's revocations to its member's
+file, as the first quorum would.
 
 **Test.** `tests/integration/test_restore_denied_keys.py`.
 

@@ -1,4 +1,4 @@
-# A restore revived a daemon's key that a preferred cache had replaced (partly open)
+# A restore revived a daemon's key that a preferred cache had replaced
 
 **Found by** a model fuzzing restores, and reduced by another.
 
@@ -20,8 +20,7 @@ trimmed and no store of the cache's history survives, it withdraws and names the
 
 **Cost.** A restore with `--prefer-cache` reads the source's whole audit trail. That time was not measured.
 
-**Open.** A later restore of the backup misses a deletion in the preferred cache's history of a record that the source had
-changed, because a cache has no audit trail and no start states. No fix was attempted.
+A deletion in the preferred cache's history is [another bug](restore-missed-a-preferred-cache-deletion.md).
 
 **Test.** `test_key_that_only_a_preferred_cache_shows_as_replaced_stays_withdrawn` and the tests after it in
 `tests/integration/test_restore_later_evidence.py`. An independent model read the first fix, found no regression, and wrote the

@@ -1,4 +1,4 @@
-# A second restore dropped a fence that had been repeated after the first (partly open)
+# A second restore dropped a fence that had been repeated after the first
 
 **Found by.** A model testing the operator's tools. The same loss of `client.assign` and `client.set_keys` was found by reading.
 
@@ -7,7 +7,7 @@ again. A second restore, with a cache or a store of the lost history, dropped it
 
 **Cause.** A command that changes nothing leaves no version, and a restore compared only versions.
 
-**Fix.** A restore reads the audit trail of the source and of each surviving store back to that store's last restore
+**Fix.** A restore reads the audit trail of the source and of each surviving store back to that store's first restore
 (`repeated_restrictions.h`). A repeated fence stays unless a history that had the repetition has lifted it. A client whose
 repeated assignment or keys differ from the other history's is revoked and named, as after any two concurrent changes.
 Of an agent's keys, the newest wins.
@@ -16,11 +16,9 @@ Keeping every record of the newest history was rejected, because a restore could
 **Cost.** A restore of a cluster that was restored before reads those audit trails. With 48,000 commands in the source and in
 one store, it took 3.1 s instead of 2.3 s, in one run on a busy machine.
 
-**Limit.** A store or a backup of the history shows a repetition only while it retains the command's body, and
-`survivor-*.bin` keeps what a restore has read there. A cache is the same with and without the command, so no restore can
-use it. A fix would make the command write a version, which changes its result and adds an epoch; that was not tried.
-`test_repeated_assignment_counts_if_only_a_cache_of_its_history_survives` is an expected failure.
+**Without the command.** A cache and a trimmed audit trail do not show a repetition, which is
+[another bug](restore-overrode-an-unaudited-repetition.md).
 
 **Test.** `tests/integration/test_restore_repetitions.py`.
-An independent model also repeated the fence of an address range, an agent's key and an assignment through `survivor-*.bin`, and
+An independent model also repeated the fence of an address range, an agent's key and an assignment through the copy of a survivor, and
 each counted.

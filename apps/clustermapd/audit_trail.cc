@@ -14,6 +14,12 @@ void visit_results(const store::History& history, const std::function<bool(const
   } while (request.first_command_index() != 0);
 }
 
+bool is_restore_result(const pb::CommandResult& result) {
+  return result.kind() == pb::Command::REPAIR &&
+         get_text(nlohmann::json::parse(result.body(), nullptr, /*allow_exceptions=*/false), "type") ==
+             "cluster.restore";
+}
+
 std::string get_text(const nlohmann::json& command, const char* name) {
   const auto field = command.find(name);
   return field != command.end() && field->is_string() ? field->get<std::string>() : "";

@@ -11,6 +11,7 @@
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "replica/history_keys.h"
+#include "shared_credentials.h"
 #include "start_states.h"
 
 namespace clustermap::server {
@@ -20,6 +21,10 @@ constexpr size_t kMaxListedNames = 10;
 constexpr std::string_view kKeptClientsTitle = "clients that keep their later keys and restrictions";
 constexpr std::string_view kConflictingClientsTitle =
     "clients that two histories changed differently, and that you must grant again";
+
+constexpr std::string_view kKeptAgentsTitle = "agents that stay removed or keep their later key";
+constexpr std::string_view kConflictingAgentsTitle =
+    "agents whose key two histories may have set differently, and that you must add again";
 
 // By key.
 using Records = std::map<std::string, std::string>;
@@ -142,6 +147,17 @@ Subject make_record_subject(std::string_view key) {
           }};
 }
 
+auto read_assignment(const fb::ClientT& client) { return std::pair(client.is_assigned, client.instance_ids); }
+auto read_public_keys(const fb::ClientT& client) { return client.public_keys; }
+auto read_agent_key(const fb::AgentT& agent) { return agent.public_key; }
+
+// Commands of a restored history that no audit trail shows. Each may have repeated a restriction that `records` had
+// from the start of `range`, which is the start of that history.
+struct UnauditedCommands {
+  const RecordSet* records;
+  IndexRange range;
+};
+
 int64_t get_expiry_time_ms(const fb::BlocklistEntry& entry) {
   return entry.expires_at_ms() == 0 ? INT64_MAX : entry.expires_at_ms();
 }
@@ -152,6 +168,7 @@ class RestrictionFinder {
                     CommandIndex first_index)
       : source_(restored.source),
         records_(restored.records),
+        history_(restored.history),
         epoch_(restored.cache_epoch.value_or(restored.source.epoch)),
         first_index_(first_index) {
     std::vector<State> states(survivors.begin(), survivors.end());
@@ -189,6 +206,7 @@ class RestrictionFinder {
     }
     states_ = std::move(states);
     states_.push_back(source_);
+    find_unaudited_commands();
   }
 
   void restrict_tokens() {
@@ -238,31 +256,32 @@ class RestrictionFinder {
   void revoke_conflicting_clients() {
     RecordSet result = records_;
     apply_writes(result, writes_);
+    const auto revoke_client = [&](const std::string& key) {
+      delete_conflicting_record(result, key, map::kClientPrefix, kKeptClientsTitle, kConflictingClientsTitle);
+    };
     const auto check_field = [&](const State& state, const auto& command_indexes, const auto& read_field) {
       for (const auto& repetition : command_indexes) {
-        if (!contradicts_repetition<fb::Client>(result, state, repetition, read_field)) continue;
-        const std::string name = repetition.first.substr(map::kClientPrefix.size());
-        std::erase(names_[kKeptClientsTitle], name);
-        names_[kConflictingClientsTitle].push_back(name);
-        Writes deletion;
-        add_write(deletion, repetition.first, std::nullopt);
-        apply_writes(result, deletion);
-        writes_.MergeFrom(deletion);
+        if (contradicts_repetition<fb::Client>(result, state.records, repetition, read_field))
+          revoke_client(repetition.first);
       }
     };
     for (const State& state : states_) {
-      check_field(state, state.repetitions.assignments,
-                  [](const fb::ClientT& client) { return std::pair(client.is_assigned, client.instance_ids); });
-      check_field(state, state.repetitions.public_keys, [](const fb::ClientT& client) { return client.public_keys; });
+      check_field(state, state.repetitions.assignments, read_assignment);
+      check_field(state, state.repetitions.public_keys, read_public_keys);
     }
-    std::erase_if(names_, [](const auto& entry) { return entry.second.empty(); });
+    visit_unaudited_conflicts<fb::Client>(result, map::kClientPrefix, read_assignment,
+                                          [&](const std::string& key, const fb::Client& repeated) {
+                                            if (repeated.is_assigned()) revoke_client(key);
+                                          });
+    visit_unaudited_conflicts<fb::Client>(result, map::kClientPrefix, read_public_keys,
+                                          [&](const std::string& key, const fb::Client&) { revoke_client(key); });
   }
 
   void restrict_agents() {
     visit_changes<fb::Agent>(
         map::kAgentPrefix, [&](std::string_view key, const Subject& subject, const std::vector<Change>& changes) {
           if (changes.front().is_outdated) return;
-          names_["agents that stay removed or keep their later key"].emplace_back(key.substr(map::kAgentPrefix.size()));
+          names_[kKeptAgentsTitle].emplace_back(key.substr(map::kAgentPrefix.size()));
           const bool is_removed = changes.front().credential.records.empty();
           add_write(writes_, key, is_removed ? std::nullopt : changes.front().state->records.find_record(key));
           record_origin(subject, changes.front().credential);
@@ -273,11 +292,10 @@ class RestrictionFinder {
   void keep_repeated_agent_keys() {
     RecordSet result = records_;
     apply_writes(result, writes_);
-    const auto read_key = [](const fb::AgentT& agent) { return agent.public_key; };
     for (const State& state : states_) {
       for (const auto& repetition : state.repetitions.agent_keys) {
         const auto& [key, command_index] = repetition;
-        if (!contradicts_repetition<fb::Agent>(result, state, repetition, read_key) ||
+        if (!contradicts_repetition<fb::Agent>(result, state.records, repetition, read_agent_key) ||
             map::find_decoded<fb::Agent>(result, key)->version() > command_index)
           continue;
         fb::AgentT agent = map::unpack_record(*map::find_decoded<fb::Agent>(state.records, key));
@@ -288,6 +306,11 @@ class RestrictionFinder {
         names_["agents that keep the key that was added again"].push_back(key.substr(map::kAgentPrefix.size()));
       }
     }
+    // Without the command, it is unknown which key is the newest.
+    visit_unaudited_conflicts<fb::Agent>(
+        result, map::kAgentPrefix, read_agent_key, [&](const std::string& key, const fb::Agent&) {
+          delete_conflicting_record(result, key, map::kAgentPrefix, kKeptAgentsTitle, kConflictingAgentsTitle);
+        });
   }
 
   // The later key would boot an empty disk as if it had the data, so the operator must repeat the command.
@@ -333,9 +356,17 @@ class RestrictionFinder {
     }
     for (const State& state : states_) {
       for (const auto& [key, command_index] : state.repetitions.fences) {
-        if (is_repeated_fence_replaced(state, key, command_index)) continue;
+        if (is_repeated_fence_replaced(state.records, key, command_index)) continue;
         add_entry(key, *map::find_decoded<fb::BlocklistEntry>(state.records, key), first_index_);
       }
+    }
+    for (const UnauditedCommands& commands : unaudited_commands_) {
+      visit_tables<fb::BlocklistEntry>(*commands.records, map::kBlocklistPrefix,
+                                       [&](auto key, auto, const auto& entry) {
+                                         if (entry.version() <= commands.range.first && !records_.find_record(key) &&
+                                             !is_repeated_fence_replaced(*commands.records, key, commands.range.second))
+                                           add_entry(key, entry, first_index_);
+                                       });
     }
     for (const RecordSet& records : unrelated_maps) {
       visit_tables<fb::BlocklistEntry>(records, map::kBlocklistPrefix,
@@ -383,6 +414,7 @@ class RestrictionFinder {
         states.push_back({source_.command_index, get_version(credential, source_),
                           compute_access_digest(credential.access), is_deleted, absence_epoch});
       }
+      if (absence_epoch != 0) add_shared_start_state(subject, states);
       // The cache has a copy of a version whose command it otherwise replaces.
       if (const Credential kept = read_credential(subject, result, result_tokens);
           subject.is_published && contains_index(inputs_.replaced, kept.version) &&
@@ -404,6 +436,7 @@ class RestrictionFinder {
     lineage.surviving_ranges.merge(earlier_surviving_ranges_);
     LaterRestrictions restrictions{std::move(writes_), {}, std::move(inputs_), std::move(start_state_writes_), lineage};
     for (const auto& [title, names] : names_) {
+      if (names.empty()) continue;
       restrictions.descriptions.push_back(
           fmt::format("{} ({}): {}{}", title, names.size(),
                       fmt::join(std::span(names).first(std::min(names.size(), kMaxListedNames)), ", "),
@@ -438,6 +471,88 @@ class RestrictionFinder {
       }
     }
     return is_found;
+  }
+
+  void find_unaudited_commands() {
+    for (const State& state : states_) {
+      if (!state.has_published_sections) continue;
+      const IndexRanges kept_ranges = subtract_ranges(state.lineage.ranges, state.lineage.inputs.replaced);
+      for (const IndexRange& range :
+           subtract_ranges(kept_ranges, {{state.repetitions.unaudited_index + 1, UINT64_MAX - 1}})) {
+        if (range.first != 1 && range.first < range.second) unaudited_commands_.push_back({&state.records, range});
+      }
+      // An earlier restore has these commands only from a cache.
+      for (const IndexRange& range : state.lineage.inputs.cached) {
+        if (range.first != 1 && !contains_index(state.lineage.ranges, range.second) &&
+            !contains_index(state.lineage.inputs.surviving, range.second) && !has_store(range, 0))
+          unaudited_commands_.push_back({&state.records, range});
+      }
+    }
+    if (cache_range_ && cache_range_->first != 1 && !has_store(*cache_range_, epoch_))
+      unaudited_commands_.push_back({&records_, *cache_range_});
+  }
+
+  // Whether the source or a surviving store is of the history of `range`, and has reached its end and `epoch`.
+  bool has_store(const IndexRange& range, uint64_t epoch) const {
+    return std::ranges::any_of(states_, [&](const State& state) {
+      return state.has_published_sections && state.epoch >= epoch &&
+             subtract_ranges({range}, {*state.lineage.ranges.rbegin()}).empty();
+    });
+  }
+
+  // Calls `visitor` with the key and the value of each record whose field a history may have repeated, if `result` has
+  // another value of the field from before that history.
+  template <typename Table>
+  void visit_unaudited_conflicts(const RecordSet& result, std::string_view prefix, const auto& read_field,
+                                 const auto& visitor) const {
+    for (const UnauditedCommands& commands : unaudited_commands_) {
+      visit_tables<Table>(*commands.records, prefix, [&](std::string_view key, auto value, const Table& record) {
+        if (record.version() > commands.range.first || result.find_record(key) == value) return;
+        const Subject subject = make_record_subject<Table>(key);
+        uint64_t version = read_credential(subject, result, {}).version;
+        if (version == first_index_) version = read_origin(result, subject.origin_key).version;
+        if (version < commands.range.first &&
+            contradicts_repetition<Table>(result, *commands.records, {std::string(key), commands.range.second},
+                                          read_field))
+          visitor(std::string(key), record);
+      });
+    }
+  }
+
+  void delete_conflicting_record(RecordSet& result, const std::string& key, std::string_view prefix,
+                                 std::string_view kept_title, std::string_view conflicting_title) {
+    const std::string name = key.substr(prefix.size());
+    std::erase(names_[kept_title], name);
+    names_[conflicting_title].push_back(name);
+    Writes deletion;
+    add_write(deletion, key, std::nullopt);
+    apply_writes(result, deletion);
+    writes_.MergeFrom(deletion);
+  }
+
+  // The cache lacks `subject`. If it replaces the source's version, only a state that both histories had tells a later
+  // restore that the cache's history has deleted it. `states` end with the source's.
+  void add_shared_start_state(const Subject& subject, std::vector<StartState>& states) {
+    if (states.empty() || !contains_index(inputs_.replaced, states.back().version)) return;
+    const IndexRanges shared_ranges =
+        subtract_ranges(subtract_ranges(source_.lineage.ranges, source_.lineage.inputs.replaced), inputs_.replaced);
+    const uint64_t absence_index = find_recreation_index(subject);
+    if (shared_ranges.empty() || absence_index > shared_ranges.rbegin()->second ||
+        has_cache_started_with(subject, Credential()))
+      return;
+    if (!shared_credentials_) {
+      // The cache may also descend from commands of the unsealed epoch after the last shared one.
+      const auto next_range = earlier_epochs_.upper_bound({source_.epoch, UINT64_MAX});
+      shared_credentials_.emplace(
+          history_, shared_ranges,
+          next_range == earlier_epochs_.begin() ? UINT64_MAX : std::prev(next_range)->second + 2);
+    }
+    if (!shared_credentials_->may_contain_key(subject.name, absence_index)) return;
+    StartState shared = states.back();
+    shared.version = shared_ranges.rbegin()->second;
+    if (const auto known = std::ranges::find(states, shared.version, &StartState::version); known != states.end())
+      shared.access_digest = known->access_digest;
+    states.push_back(std::move(shared));
   }
 
   void add_input(const State& state) {
@@ -865,10 +980,10 @@ class RestrictionFinder {
     return had_restored_map_fence(command_index) || contains_index(earlier_surviving_ranges_, command_index);
   }
 
-  // Whether `result` has another value of a field that `state` has repeated, and no state with that value had the
-  // command.
+  // Whether `result` has another value of a field that `repeating_map` has repeated, and no state with that value had
+  // the command.
   template <typename Table>
-  bool contradicts_repetition(const RecordSet& result, const State& state,
+  bool contradicts_repetition(const RecordSet& result, const RecordSet& repeating_map,
                               const RepeatedRestrictions::CommandIndexes::value_type& repetition,
                               const auto& read_field) const {
     const auto* record = map::find_decoded<Table>(result, repetition.first);
@@ -879,14 +994,14 @@ class RestrictionFinder {
     const auto has_replaced_field = [&](const State& other) {
       return had_fence(other, repetition.second) && has_result_field(other.records);
     };
-    return record != nullptr && !has_result_field(state.records) && std::ranges::none_of(states_, has_replaced_field) &&
+    return record != nullptr && !has_result_field(repeating_map) && std::ranges::none_of(states_, has_replaced_field) &&
            !(had_restored_map_command(repetition.second) && has_result_field(records_));
   }
 
-  // Whether a state that had the repetition `command_index` has lifted or replaced the entry `key` of `state`.
-  bool is_repeated_fence_replaced(const State& state, std::string_view key, uint64_t command_index) const {
+  // Whether a state that had the repetition `command_index` has lifted or replaced the entry `key` of `repeating_map`.
+  bool is_repeated_fence_replaced(const RecordSet& repeating_map, std::string_view key, uint64_t command_index) const {
     const auto has_other_entry = [&](const RecordSet& records) {
-      return records.find_record(key) != state.records.find_record(key);
+      return records.find_record(key) != repeating_map.find_record(key);
     };
     return (had_restored_map_command(command_index) && has_other_entry(records_)) ||
            std::ranges::any_of(states_, [&](const State& other) {
@@ -896,7 +1011,8 @@ class RestrictionFinder {
 
   const State source_;
   const RecordSet& records_;
-  const uint64_t epoch_;  // Of `records_`.
+  const store::History& history_;  // Of `source_`.
+  const uint64_t epoch_;           // Of `records_`.
   const uint64_t first_index_;
   IndexRanges earlier_epochs_;            // Those from which `records_` are known to descend.
   IndexRanges earlier_surviving_ranges_;  // What the restores from which `records_` descend have read.
@@ -908,6 +1024,8 @@ class RestrictionFinder {
   RestoreInputs inputs_;
   IndexRanges unread_ranges_;       // The source's commands that neither the cache nor one of its restores had.
   AuditedWithdrawals withdrawals_;  // Among `unread_ranges_`.
+  std::vector<UnauditedCommands> unaudited_commands_;
+  std::optional<SharedCredentials> shared_credentials_;  // Read at the first use.
   Writes writes_;
   Writes start_state_writes_;
   std::map<std::string_view, std::vector<std::string>> names_;  // By what happened to them.

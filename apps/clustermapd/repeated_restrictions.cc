@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "audit_trail.h"
+#include "lineage.h"
 #include "map/address.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -35,12 +36,12 @@ void add_command(const nlohmann::json& command, uint64_t command_index, Repeated
   }
 }
 
-// Visits the results of the last history, newest first. A restore leaves a gap in the indexes.
-void visit_last_history(const store::History& history, const auto& visitor) try {
-  uint64_t previous_index = 0;
+// Visits the results after `first_index`, newest first, until one lacks its body.
+void visit_later_results(const store::History& history, uint64_t first_index, const auto& visitor) try {
   visit_results(history, [&](const pb::CommandResult& result) {
-    if (previous_index > result.command_index() + 1) return false;
-    previous_index = result.command_index();
+    if (result.command_index() <= first_index ||
+        (result.kind() == pb::Command::MAP && !result.has_error() && result.body().empty()))
+      return false;
     visitor(result);
     return true;
   });
@@ -51,11 +52,28 @@ void visit_last_history(const store::History& history, const auto& visitor) try 
              error.what());
 }
 
+// Returns a range for each history that started with a restore, without the commands that a preferred cache replaced.
+IndexRanges list_restored_ranges(const store::StateStore& store) {
+  Lineage lineage = read_lineage(store.get_installed_records(), store.get_state().installed_command_index());
+  // Release 0.4 recorded no first index, but its restore has left a gap in the indexes.
+  if (auto [first_index, last_index] = *lineage.ranges.rbegin(); first_index <= lineage.unrecorded_input_end) {
+    visit_later_results(store.get_history(), 0, [&first = first_index](const pb::CommandResult& result) {
+      if (result.command_index() + 1 == first) --first;
+    });
+    lineage.ranges.erase(std::prev(lineage.ranges.end()));
+    lineage.ranges.emplace(first_index, last_index);
+  }
+  lineage.ranges.erase(lineage.ranges.begin());
+  return subtract_ranges(lineage.ranges, lineage.inputs.replaced);
+}
+
+// Erases each command whose record is absent, or has changed since the start of its range among `ranges`.
 template <typename Table>
-void erase_changed_keys(RepeatedRestrictions::CommandIndexes& indexes, const RecordSet& records, uint64_t first_index) {
+void erase_changed_keys(RepeatedRestrictions::CommandIndexes& indexes, const RecordSet& records,
+                        const IndexRanges& ranges) {
   std::erase_if(indexes, [&](const auto& entry) {
     const auto* record = map::find_decoded<Table>(records, entry.first);
-    return record == nullptr || record->version() > first_index;
+    return record == nullptr || record->version() > std::prev(ranges.upper_bound({entry.second, UINT64_MAX}))->first;
   });
 }
 
@@ -68,21 +86,24 @@ RepeatedRestrictions find_repeated_restrictions(const store::StateStore& store) 
     is_restored = true;
     return false;
   });
-  if (!is_restored) return {};
+  const IndexRanges ranges = is_restored ? list_restored_ranges(store) : IndexRanges();
+  if (ranges.empty()) return {};
   RepeatedRestrictions restrictions;
-  uint64_t first_index = 0;
-  visit_last_history(store.get_history(), [&](const pb::CommandResult& result) {
-    first_index = result.command_index();
-    if (result.kind() != pb::Command::MAP || result.has_error() ||
+  uint64_t unread_index = store.get_state().installed_command_index();
+  const uint64_t first_index = ranges.begin()->first;
+  visit_later_results(store.get_history(), first_index, [&](const pb::CommandResult& result) {
+    unread_index = result.command_index() - 1;
+    if (result.kind() != pb::Command::MAP || result.has_error() || !contains_index(ranges, result.command_index()) ||
         !may_contain_pattern(result.body(), {"blocklist.add\"", "\"client.", "agent.add\""}))
       return;
     const auto command = nlohmann::json::parse(result.body(), nullptr, /*allow_exceptions=*/false);
     add_command(command, result.command_index(), restrictions);
   });
-  erase_changed_keys<fb::BlocklistEntry>(restrictions.fences, records, first_index);
-  erase_changed_keys<fb::Client>(restrictions.assignments, records, first_index);
-  erase_changed_keys<fb::Client>(restrictions.public_keys, records, first_index);
-  erase_changed_keys<fb::Agent>(restrictions.agent_keys, records, first_index);
+  if (unread_index > first_index) restrictions.unaudited_index = unread_index;
+  erase_changed_keys<fb::BlocklistEntry>(restrictions.fences, records, ranges);
+  erase_changed_keys<fb::Client>(restrictions.assignments, records, ranges);
+  erase_changed_keys<fb::Client>(restrictions.public_keys, records, ranges);
+  erase_changed_keys<fb::Agent>(restrictions.agent_keys, records, ranges);
   return restrictions;
 }
 

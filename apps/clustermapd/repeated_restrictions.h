@@ -6,14 +6,17 @@
 
 namespace clustermap::server {
 
-// The commands after a store's last restore that asked for a restriction which the restored map already had. They wrote
-// nothing, so no version shows them to a later restore. Each map has the index of the last one, by its record's key.
+// The commands after a store's first restore that asked for a restriction which the restored map already had. They
+// wrote nothing, so no version shows them to a later restore. Each map has the index of the last one, by its record's
+// key.
 struct RepeatedRestrictions {
   using CommandIndexes = std::map<std::string, uint64_t>;
   CommandIndexes fences;
   CommandIndexes assignments;
   CommandIndexes public_keys;
   CommandIndexes agent_keys;
+  // 0, or the last command that the audit trail lacks. It may have repeated any restriction.
+  uint64_t unaudited_index = 0;
 };
 
 // Reads the audit trail, as far as it is retained and intact.

@@ -20,6 +20,7 @@
 #include "replica/history_keys.h"
 #include "replica/restore.h"
 #include "replica/server/handshake.h"
+#include "replica/server/revocations.h"
 #include "restore_check.h"
 #include "restored_members.h"
 #include "sandbox/activation.h"
@@ -115,6 +116,9 @@ class RestorePlan {
   }
 
   const std::map<MemberId, net::Endpoint>& get_members() const { return members_; }
+
+  // Call it after make_history().
+  const RecordSet& get_records() const { return records_; }
 
   // Takes the published records of the newest cache, if it is newer than the source.
   void add_caches(const std::vector<Cache>& caches) {
@@ -494,6 +498,12 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
     files.copy_survivors(config.file.parent_path());
   } catch (const std::system_error& error) {
     print_warning(fmt::format("{}; keep each --member-dir, because a later restore needs it again", error.what()));
+  }
+  try {
+    // Only the store that the restore has replaced shows which entries of the previous file the source has lifted.
+    replica::write_revocations(config.file.parent_path(), plan.get_records());
+  } catch (const std::system_error& error) {
+    print_warning(fmt::format("{}; a restore before the first quorum may revive a lifted denial", error.what()));
   }
   fmt::print("{}\n", plan.describe_restore(Json::object()).dump(2));
   plan.print_advice();

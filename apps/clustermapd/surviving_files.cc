@@ -95,12 +95,12 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
     if (has_earlier_store && stores.front().records.find_record(write.key()) == write.value()) continue;
     if (!is_unrelated || is_key_sha256(write.key().substr(kRevocationPrefix.size()))) *revocations_.Add() = write;
   }
-  add_survivor_copies(directory / "data");
+  add_survivor_copies(get_survivor_directory(directory));
 }
 
-void SurvivingFiles::add_survivor_copies(const fs::path& data_directory) {
-  if (!fs::exists(data_directory)) return;
-  for (const fs::path& path : fs::directory_iterator(data_directory)) {
+void SurvivingFiles::add_survivor_copies(const fs::path& survivor_directory) {
+  if (!fs::exists(survivor_directory)) return;
+  for (const fs::path& path : fs::directory_iterator(survivor_directory)) {
     if (!is_survivor_copy(path)) continue;
     auto [copy, repetitions] = read_survivor_copy(path);
     if (!is_related(copy)) continue;
@@ -116,14 +116,17 @@ void SurvivingFiles::add_survivor_copies(const fs::path& data_directory) {
 void SurvivingFiles::copy_survivors(const fs::path& own_directory) const {
   const std::vector<const StoreSummary*> stores = list_related_stores();
   for (const SurvivingRecords& survivor : list_survivors()) {
-    if (survivor.path.parent_path() == own_directory || survivor.path.parent_path() == own_directory / "data") continue;
+    const fs::path directory = survivor.path.parent_path();
+    if (directory == own_directory || directory == own_directory / "data" ||
+        directory == get_survivor_directory(own_directory))
+      continue;
     StoreSummary copy;
     copy.records = survivor.records;
     copy.counters.command_index = survivor.command_index;
     copy.first_chain_hash = source_.first_chain_hash;
     if (survivor.has_published_sections) copy = **std::ranges::find(stores, survivor.path, &StoreSummary::path);
     copy.chosen_index = survivor.chosen_index;
-    write_survivor_copy(own_directory / "data", copy, survivor.repetitions);
+    write_survivor_copy(own_directory, copy, survivor.repetitions);
   }
 }
 

@@ -26,7 +26,7 @@ class SurvivingFiles {
   bool precedes_source(const replica::StoreSummary& store) const;
   // The newest related store of each history, and the related token files.
   std::vector<SurvivingRecords> list_survivors() const;
-  // Writes those that are not from `own_directory` to its data directory. Throws std::system_error.
+  // Writes those that are not from `own_directory` to that directory. Throws std::system_error.
   void copy_survivors(const std::filesystem::path& own_directory) const;
   // The maps of other bootstraps that took commands after the source's last.
   std::vector<RecordSet> list_later_unrelated_maps() const;
@@ -46,7 +46,7 @@ class SurvivingFiles {
   // `recorded_epoch` is the last one that the member's current store has held, and `synced_epoch` is 0 or the last that
   // it has synced.
   void add_stores(const std::filesystem::path& data_directory, uint64_t recorded_epoch, uint64_t synced_epoch);
-  void add_survivor_copies(const std::filesystem::path& data_directory);
+  void add_survivor_copies(const std::filesystem::path& survivor_directory);
   // Includes `store_copies_`. The greatest log position is first.
   std::vector<const replica::StoreSummary*> list_related_stores() const;
   // Whether `cache` and the member's tokens.bin together have what the store has lost.

@@ -18,11 +18,15 @@ constexpr size_t kNameDigestBytes = 8;
 
 }  // namespace
 
+std::filesystem::path get_survivor_directory(const std::filesystem::path& member_directory) {
+  return member_directory / "survivors";
+}
+
 bool is_survivor_copy(const std::filesystem::path& path) {
   return path.filename().string().starts_with(kNamePrefix) && path.extension() == ".bin";
 }
 
-void write_survivor_copy(const std::filesystem::path& data_directory, const replica::StoreSummary& survivor,
+void write_survivor_copy(const std::filesystem::path& member_directory, const replica::StoreSummary& survivor,
                          const RepeatedRestrictions& repetitions) {
   const nlohmann::json header{
       {"command_index", uint64_t{survivor.counters.command_index}},
@@ -33,6 +37,7 @@ void write_survivor_copy(const std::filesystem::path& data_directory, const repl
       {"repeated_assignments", repetitions.assignments},
       {"repeated_public_keys", repetitions.public_keys},
       {"repeated_agent_keys", repetitions.agent_keys},
+      {"unaudited_index", repetitions.unaudited_index},
       {"first_chain_hash", std::vector<uint8_t>(survivor.first_chain_hash.begin(), survivor.first_chain_hash.end())}};
   pb::WriteSet write_set;
   survivor.records.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
@@ -41,7 +46,9 @@ void write_survivor_copy(const std::filesystem::path& data_directory, const repl
   });
   const std::string body = header.dump() + '\n' + write_set.SerializeAsString();
   const std::string digest(to_view(compute_sha256({body})));
-  os::write_file(data_directory / fmt::format("{}{}.bin", kNamePrefix, encode_hex(digest.substr(0, kNameDigestBytes))),
+  const std::filesystem::path directory = get_survivor_directory(member_directory);
+  if (std::filesystem::create_directory(directory)) os::sync_parent_directory(directory);
+  os::write_file(directory / fmt::format("{}{}.bin", kNamePrefix, encode_hex(digest.substr(0, kNameDigestBytes))),
                  digest + body);
 }
 
@@ -68,7 +75,8 @@ std::pair<replica::StoreSummary, RepeatedRestrictions> read_survivor_copy(const 
     return header.value(name, RepeatedRestrictions::CommandIndexes());
   };
   RepeatedRestrictions repetitions{read_indexes("repeated_fences"), read_indexes("repeated_assignments"),
-                                   read_indexes("repeated_public_keys"), read_indexes("repeated_agent_keys")};
+                                   read_indexes("repeated_public_keys"), read_indexes("repeated_agent_keys"),
+                                   header.value("unaudited_index", uint64_t{0})};
   return {std::move(survivor), std::move(repetitions)};
 }
 

@@ -3,7 +3,6 @@
 import shutil
 
 from harness import wait_until
-from harness.known_issues import check_promise, mark_known_issue
 from test_restore import list_items, run_backup_command, save_backup, write_cache
 from test_restore_histories import copy_member, erase_machine, restore_member
 from test_revocation import deny_key
@@ -35,7 +34,6 @@ def test_earlier_files_revive_no_denial_that_the_source_has_lifted(create_cluste
     assert [item["subject"] for item in list_items(cluster, "revocations")] == [repeated_hash, kept_hash]
 
 
-@mark_known_issue("the first restore replaces the store that shows the age of revocations.bin")
 def test_repeated_restore_revives_no_denial_that_the_source_has_lifted(create_cluster, tmp_path):
     cluster = create_cluster(member_count=1)
     (member,) = cluster.members
@@ -49,7 +47,7 @@ def test_repeated_restore_revives_no_denial_that_the_source_has_lifted(create_cl
     for _ in range(2):
         restore_member(cluster, "--file", backup_file)
     cluster.start()
-    check_promise(list_items(cluster, "revocations") == [], "the second restore has revived the denial")
+    assert list_items(cluster, "revocations") == []
 
 
 def test_restore_stops_if_the_key_of_its_member_is_denied(create_cluster, tmp_path):

@@ -28,7 +28,8 @@ def grant_client(tmp_path):
 
 def erase_machine(member):
     member.kill()
-    shutil.rmtree(member.data_directory, ignore_errors=True)
+    for directory in (member.data_directory, member.directory / "survivors"):
+        shutil.rmtree(directory, ignore_errors=True)
     for file in member.directory.glob("*.bin"):
         file.unlink()
 
@@ -44,6 +45,19 @@ def restore_member(cluster, *arguments):
     for member in cluster.members:
         member.terminate()
     return run_backup_command(cluster.members[0], "restore", *arguments)
+
+
+def replace_member(cluster, other, removed):
+    """`other` and `removed` are the running members. Returns the new one."""
+    added = cluster.create_member()
+    added.start()
+    cluster.wait_for_leader([other, removed])
+    assert other.send_request("POST", "/v1/members", {"id": added.id, "address": added.address}).status == 200
+    wait_until(lambda: other.send_request("DELETE", f"/v1/members/{removed.id}").status == 200, "the removal")
+    removed.kill()
+    cluster.members.remove(removed)
+    cluster.wait_for_leader([other, added])
+    return added
 
 
 def list_names(cluster, collection):
@@ -309,14 +323,7 @@ def test_member_that_missed_a_replacement_restores_the_current_members(create_cl
     wait_until((host.directory / "members.bin").exists, "the recorded members")
     host.kill()
     shutil.rmtree(host.data_directory)
-    added = cluster.create_member()
-    added.start()
-    cluster.wait_for_leader([other, removed])
-    assert other.send_request("POST", "/v1/members", {"id": added.id, "address": added.address}).status == 200
-    wait_until(lambda: other.send_request("DELETE", f"/v1/members/{removed.id}").status == 200, "the removal")
-    removed.kill()
-    cluster.members.remove(removed)
-    cluster.wait_for_leader([other, added])
+    added = replace_member(cluster, other, removed)
     run_backup_command(other, "save", tmp_path / "new")
     cluster.kill_nodes()
 

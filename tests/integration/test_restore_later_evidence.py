@@ -8,11 +8,10 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
-from harness.known_issues import check_promise, mark_known_issue
 from test_restore import list_items, run_backup_command, save_backup, write_cache
 from test_restore_branches import create_daemon, list_daemon_keys, replace_daemon, restore_on_new_machine
 from test_restore_branches import assign_client, grant_key, reweight_daemon
-from test_restore_histories import copy_member, erase_machine, list_names, restore_member
+from test_restore_histories import copy_member, erase_machine, list_names, replace_member, restore_member
 
 
 @pytest.mark.parametrize("evidence", ["config", "directory"])
@@ -24,14 +23,7 @@ def test_member_that_missed_a_replacement_adds_the_successor_without_a_store(cre
     host.kill()
     config_file = host.directory / "config.toml"
     old_config = config_file.read_text()
-    added = cluster.create_member()
-    added.start()
-    cluster.wait_for_leader([other, removed])
-    assert other.send_request("POST", "/v1/members", {"id": added.id, "address": added.address}).status == 200
-    wait_until(lambda: other.send_request("DELETE", f"/v1/members/{removed.id}").status == 200, "the removal")
-    removed.kill()
-    cluster.members.remove(removed)
-    cluster.wait_for_leader([other, added])
+    added = replace_member(cluster, other, removed)
     wait_until((added.directory / "tokens.bin").exists, "the recorded tokens")
     cluster.kill_nodes()
     for member in cluster.members:
@@ -119,6 +111,18 @@ def test_preferred_cache_that_changed_a_client_does_not_undo_its_revocation_in_t
     assert "revoked" not in list_names(cluster, "clients")
 
 
+def trim_audit_trail(cluster):
+    """Requires a low `retained_results`. Returns once the trail lacks every earlier command."""
+    flag = {"type": "flag.set", "flag": "noout", "scope": "cluster"}
+    last_index = cluster.apply_command(flag)["log_index"]
+
+    def is_trimmed():
+        cluster.apply_command(flag)
+        return cluster.members[0].get("/v1/commands?limit=1").json["items"][0]["log_index"] >= last_index
+
+    wait_until(is_trimmed, "the trimming of the audit trail")
+
+
 @pytest.mark.parametrize("evidence", ["audit_trail", "source_restore", "store", "none"])
 def test_preferred_cache_keeps_the_withdrawals_of_the_source(create_cluster, tmp_path, evidence):
     is_trimmed = evidence in ("store", "none")
@@ -141,17 +145,11 @@ def test_preferred_cache_keeps_the_withdrawals_of_the_source(create_cluster, tmp
     set_agent("rekeyed", source_key)
     replace_daemon(cluster, 1, source_key)
     reweight_daemon(cluster, 2)
-    last_index = cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "cluster"})["log_index"]
     if evidence == "source_restore":
         restore_member(cluster, "--file", first_backup)
         cluster.start()
-
-    def has_trimmed_withdrawals():
-        cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
-        return member.get("/v1/commands?limit=1").json["items"][0]["log_index"] >= last_index
-
     if is_trimmed:
-        wait_until(has_trimmed_withdrawals, "the trimming of the audit trail")
+        trim_audit_trail(cluster)
     second_backup = save_backup(cluster, tmp_path / "second")
     restore_on_new_machine(cluster, "--file", first_backup)
     grant_key(cluster, "created", cache_key)
@@ -184,17 +182,42 @@ def test_preferred_cache_keeps_the_withdrawals_of_the_source(create_cluster, tmp
         assert list_daemon_keys(cluster) == [None, cache_key, cache_key]
 
 
-@mark_known_issue("a cache has no record of its deletions")
-def test_revocation_in_a_preferred_cache_applies_to_a_client_that_the_source_changed(create_cluster, tmp_path):
-    cluster = create_cluster(member_count=1)
-    grant_key(cluster, "revoked", create_key_file(tmp_path / "key.pem"))
+@pytest.mark.parametrize("is_trimmed", [False, True])
+def test_deletion_in_a_preferred_cache_applies_to_a_record_that_the_source_had(create_cluster, tmp_path, is_trimmed):
+    cluster = create_cluster(member_count=1, settings={"replica": {"retained_results": 3}} if is_trimmed else {})
+    old_key, new_key = (create_key_file(tmp_path / f"{name}.pem") for name in ("old", "new"))
+
+    def wait_for_epoch(result):
+        wait_until(lambda: cluster.members[0].get_status()["epoch"] >= result["epoch"], "the epoch of the command")
+
+    for name in ("revoked", "recreated"):
+        grant_key(cluster, name, old_key)
+    cluster.apply_command({"type": "client.revoke", "name": "recreated"})
+    add_agent(cluster, old_key)
+    create_daemon(cluster, 1, old_key)
     first_backup = save_backup(cluster, tmp_path / "first")
-    assign_client(cluster, "revoked", "a")
+    wait_for_epoch(grant_key(cluster, "revoked", new_key))
+    add_agent(cluster, new_key)
+    reweight_daemon(cluster, 1)
+    if is_trimmed:
+        trim_audit_trail(cluster)
+    # The retained epochs show these creations, even if the trail lacks the commands of the first backup.
+    create_daemon(cluster, 2, old_key)
+    for name in ("created", "recreated"):
+        wait_for_epoch(grant_key(cluster, name, old_key))
     second_backup = save_backup(cluster, tmp_path / "second")
     restore_on_new_machine(cluster, "--file", first_backup)
     cluster.apply_command({"type": "client.revoke", "name": "revoked"})
+    cluster.apply_command({"type": "agent.remove", "host": "h"})
+    cluster.apply_command({"type": "daemon.remove", "id": 1, "force": True})
     write_cache(cluster, tmp_path / "cache")
     restore_on_new_machine(cluster, "--file", second_backup, "--cache", tmp_path / "cache", "--prefer-cache")
     restore_member(cluster, "--file", second_backup)
     cluster.start()
-    check_promise("revoked" not in list_names(cluster, "clients"), "the revoked client is valid again")
+    assert (list_names(cluster, "clients"), list_items(cluster, "agents")) == (["created", "recreated"], [])
+    assert list_daemon_keys(cluster) == [None, old_key]
+
+    grant_key(cluster, "revoked", old_key)
+    restore_member(cluster, "--from-survivor")
+    cluster.start()
+    assert "revoked" in list_names(cluster, "clients")

@@ -200,12 +200,11 @@ def test_repeated_restore_keeps_the_withdrawals_of_a_directory_that_only_the_fir
     assert (list_items(cluster, "clients")[0]["public_keys"] == [key]) == has_store
 
     member.terminate()
-    file = next(member.data_directory.glob("survivor-*.bin"))
+    file = next(member.directory.glob("survivors/*"))
     file.write_bytes(file.read_bytes()[:-1])
     assert f"{file} is damaged" in run_backup_command(member, "restore", "--file", newer_backup, exit_code=1).stderr
 
 
-@mark_known_issue("only the restoring member's data directory has a copy of what its restore read")
 def test_withdrawal_outlives_the_disk_of_the_member_whose_restore_read_it(cluster, tmp_path):
     member = cluster.start()
     older_backup = save_backup(cluster, tmp_path / "older")
@@ -215,4 +214,4 @@ def test_withdrawal_outlives_the_disk_of_the_member_whose_restore_read_it(cluste
     restore_on_new_machine(cluster, "--file", older_backup, "--member-dir", copy_member(member, tmp_path / "original"))
     member.terminate()
     shutil.rmtree(member.data_directory)
-    check_promise("leaked" in restore_member(cluster, "--file", newer_backup).stderr, "the token is valid again")
+    assert "tokens that stay revoked (1): leaked" in restore_member(cluster, "--file", newer_backup).stderr

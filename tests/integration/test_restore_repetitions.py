@@ -3,10 +3,10 @@
 import pytest
 
 from harness.agents import create_key_file
-from harness.known_issues import check_promise, mark_known_issue
 from test_restore import list_items, save_backup, write_cache
 from test_restore_branches import assign_client, grant_key
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
+from test_restore_later_evidence import add_agent, trim_audit_trail
 
 ADDRESS = "2001:db8::1"
 
@@ -86,19 +86,16 @@ def test_repeated_client_restriction_conflicts_with_the_lost_history(cluster, tm
 
 @pytest.mark.parametrize("source_name, input_name", [("backup", "cache"), ("survivor", "store")])
 def test_repeated_agent_key_survives_its_replacement_in_the_lost_history(cluster, tmp_path, source_name, input_name):
-    def add_agent(key):
-        cluster.apply_command({"type": "agent.add", "host": "h", "public_key": key})
-
     kept_key, lost_key, later_key = (create_key_file(tmp_path / f"key-{index}.pem") for index in range(3))
-    add_agent(kept_key)
+    add_agent(cluster, kept_key)
     backup_file = save_backup(cluster, tmp_path / "backup")
-    add_agent(lost_key)
+    add_agent(cluster, lost_key)
     inputs = restore_without_lost_history(cluster, tmp_path, backup_file)
-    add_agent(kept_key)
+    add_agent(cluster, kept_key)
     source = ["--file", backup_file] if source_name == "backup" else ["--from-survivor"]
     for expected_key in (kept_key, kept_key, later_key):
         if expected_key == later_key:
-            add_agent(later_key)
+            add_agent(cluster, later_key)
         restore_member(cluster, *source, *inputs[input_name])
         cluster.start()
         assert [item["public_key"] for item in list_items(cluster, "agents")] == [expected_key]
@@ -122,17 +119,58 @@ def test_repeated_fence_survives_if_only_a_copy_of_its_store_does(cluster, tmp_p
     assert list_fences(cluster) == []
 
 
-@mark_known_issue("a cache has no audit trail")
-def test_repeated_assignment_counts_if_only_a_cache_of_its_history_survives(cluster, tmp_path):
-    grant_key(cluster, "assigned", create_key_file(tmp_path / "key.pem"))
-    assign_client(cluster, "assigned", "a")
+@pytest.mark.parametrize("evidence", ["cache", "cached_restore", "trimmed_trail", "trimmed_copy", "earlier_history"])
+def test_lost_history_overrides_no_repetition_that_the_last_audit_trail_lacks(create_cluster, tmp_path, evidence):
+    is_trimmed = evidence.startswith("trimmed")
+    cluster = create_cluster(member_count=1, settings={"replica": {"retained_results": 3}} if is_trimmed else {})
+    member = cluster.members[0]
+    kept_key, lost_key = (create_key_file(tmp_path / f"{name}.pem") for name in ("kept", "lost"))
+
+    def set_credentials(key, instance_id):
+        assign_client(cluster, "assigned", instance_id)
+        grant_key(cluster, "keyed", key)
+        add_agent(cluster, key)
+
+    for name in ("assigned", "untouched"):
+        grant_key(cluster, name, kept_key)
+    set_credentials(kept_key, "a")
+    cluster.apply_command(FENCE)
     backup_file = save_backup(cluster, tmp_path / "backup")
-    assign_client(cluster, "assigned", "b")
+    set_credentials(lost_key, "b")
+    cluster.apply_command(FENCE | {"type": "blocklist.remove"})
+    later_file = save_backup(cluster, tmp_path / "later")
     inputs = restore_without_lost_history(cluster, tmp_path, backup_file)
-    assign_client(cluster, "assigned", "a")
-    write_cache(cluster, tmp_path / "repeating")
-    erase_machine(cluster.members[0])
-    restore_member(cluster, "--file", backup_file, "--cache", tmp_path / "repeating", *inputs["store"])
+    set_credentials(kept_key, "a")
+    cluster.apply_command(FENCE)
+
+    options = ["--file", later_file]
+    if is_trimmed:
+        trim_audit_trail(cluster)
+    if evidence.startswith("cache"):
+        write_cache(cluster, tmp_path / "repeating")
+        source = ["--file", backup_file, "--cache", tmp_path / "repeating"]
+    elif evidence == "trimmed_copy":
+        source = ["--file", backup_file, "--member-dir", copy_member(member, tmp_path / "repeating")]
+    elif evidence == "earlier_history":
+        source = ["--file", save_backup(cluster, tmp_path / "repeating")]
+    if evidence != "trimmed_trail":
+        erase_machine(member)
+    if evidence == "cache":
+        options = source + inputs["store"]
+    elif evidence != "trimmed_trail":
+        restore_member(cluster, *source)
+
+    assert "grant again (2): assigned, keyed" in restore_member(cluster, *options).stderr
     cluster.start()
-    assignments = [item["instance_ids"] for item in list_items(cluster, "clients") if item["name"] == "assigned"]
-    check_promise(["b"] not in assignments, "the lost history's assignment has won")
+    assert set(list_names(cluster, "clients")) - {"repeating"} == {"untouched"}
+    expected_keys = [kept_key] if evidence == "earlier_history" else []
+    assert [item["public_key"] for item in list_items(cluster, "agents")] == expected_keys
+    assert list_fences(cluster) == ["other"]
+
+    grant_key(cluster, "keyed", lost_key)
+    add_agent(cluster, lost_key)
+    cluster.apply_command(FENCE | {"type": "blocklist.remove"})
+    restore_member(cluster, "--from-survivor", *inputs["store"])
+    cluster.start()
+    assert "keyed" in list_names(cluster, "clients") and len(list_items(cluster, "agents")) == 1
+    assert list_fences(cluster) == []

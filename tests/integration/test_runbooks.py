@@ -286,6 +286,8 @@ def test_backup_from_before_a_member_replacement_is_restored(site):
     with pytest.raises(subprocess.CalledProcessError):
         site.run_runbook("backup-and-restore", slice(1, 2), **variables | {"backup": "truncated.backup"})
     site.run_runbook("backup-and-restore", slice(1, 2), **variables)
+    copies = [sorted(file.name for file in path.iterdir()) for path in site.directory.glob("hosts/*/member/survivors")]
+    assert copies[0] and copies == [copies[0]] * 5
     # Step 3 would skip a member that a reboot has started with its old store.
     site.run_script(f"ssh {site.hosts[5]} 'reboot_host && ! systemctl is-active --quiet clustermap-member'")
     site.run_runbook("backup-and-restore", slice(2, None), **variables)

@@ -19,17 +19,6 @@ std::string read_contents(const std::filesystem::path& file) {
   return std::filesystem::exists(file) ? os::read_file(file) : "";
 }
 
-void write_revocations(const std::filesystem::path& member_directory, const RecordSet& records) {
-  pb::WriteSet write_set;
-  records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
-    add_write(*write_set.mutable_writes(), key, value);
-    return true;
-  });
-  const std::string contents = write_set.SerializeAsString();
-  const std::filesystem::path file = member_directory / kFileName;
-  if (contents != read_contents(file)) os::write_file(file, contents);
-}
-
 // Returns the message of a failure, or an empty string. A failure of one file does not affect the other.
 std::string write_files(const std::filesystem::path& member_directory, const RecordSet& records,
                         CommandIndex command_index, CommandIndex change_index) {
@@ -82,6 +71,17 @@ void Revocations::record_revocations() {
         if (std::exchange(write_error_, error).empty() && !error.empty())
           spdlog::error("revocations_not_recorded error={}", error);
       });
+}
+
+void write_revocations(const std::filesystem::path& member_directory, const RecordSet& records) {
+  pb::WriteSet write_set;
+  records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
+    add_write(*write_set.mutable_writes(), key, value);
+    return true;
+  });
+  const std::string contents = write_set.SerializeAsString();
+  const std::filesystem::path file = member_directory / kFileName;
+  if (contents != read_contents(file)) os::write_file(file, contents);
 }
 
 pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory) {

@@ -43,6 +43,9 @@ class Revocations {
   net::BackgroundThread writer_thread_;
 };
 
+// Replaces that member's revocations.bin with the revocations in `records`. Throws std::system_error.
+void write_revocations(const std::filesystem::path& member_directory, const RecordSet& records);
+
 // Returns no writes if that member has recorded none.
 pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory);
 
