@@ -249,7 +249,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
 - [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
 - [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
-- [A restore denied the restoring member's own key (partly open)](restore-denied-its-own-key.md)
+- [A restore denied the restoring member's own key](restore-denied-its-own-key.md)
 - [A restore did not check its records](restore-did-not-check-records.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
 - [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
@@ -262,11 +262,13 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore ignored the revocation of a credential that came from a cache](restore-ignored-revocations-of-cached-copies.md)
 - [A restore miscorrected a log entry](restore-miscorrected-a-log-entry.md)
 - [A restore misjudged the history of a cache](restore-misjudged-the-history-of-a-cache.md)
+- [A restore missed a deletion in a preferred cache's history](restore-missed-a-preferred-cache-deletion.md)
 - [A restore omitted the member that had replaced another](restore-omitted-a-new-member.md)
+- [A restore overrode a repetition that no audit trail showed](restore-overrode-an-unaudited-repetition.md)
 - [A restore readmitted a removed member](restore-readmitted-a-removed-member.md)
 - [A restore repeats a revocation that a cache's history had superseded](restore-repeats-a-revocation-after-a-cache.md)
 - [A restore repeats the deletion that an earlier restore's cache showed](restore-repeats-a-cached-deletion.md)
-- [A restore revived a daemon's key that a preferred cache had replaced (partly open)](restore-revived-a-key-after-a-preferred-cache.md)
+- [A restore revived a daemon's key that a preferred cache had replaced](restore-revived-a-key-after-a-preferred-cache.md)
 - [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
 - [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
 - [A restore took an inherited absence for a new deletion](restore-took-an-inherited-absence-for-a-deletion.md)
@@ -287,7 +289,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A role that hung after its event loop was not restarted](role-hung-after-its-event-loop.md)
 - [A rollback to 0.4 lifts the restriction of an enroller's agent](rollback-ignores-session-proofs.md)
 - [A scan ended without an error at a damaged block](scan-ended-at-damaged-block.md)
-- [A second restore dropped a fence that had been repeated after the first (partly open)](second-restore-dropped-a-repeated-fence.md)
+- [A second restore dropped a fence that had been repeated after the first](second-restore-dropped-a-repeated-fence.md)
 - [A short pause refused every token with an expiry](short-pause-refused-valid-tokens.md)
 - [A signal during a start disabled the cached map](signal-during-cached-start.md)
 - [A silent relay process counted as having no subscribers](silent-relay-counted-as-empty.md)
@@ -333,6 +335,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An import that is resumed across a finalization repeats batches](import-resumed-across-a-finalization.md)
 - [An import that the tool of 0.4 started after the finalization was applied again](import-by-the-old-tool-after-a-finalization.md)
 - [An import with an edited line granted a revoked client again](edited-import-restored-a-client.md)
+- [An import with an edited line overwrote a later change](edited-import-overwrote-a-later-change.md)
 - [An import with another token repeated an interrupted batch](import-repeated-an-interrupted-batch.md)
 - [An inactive PG cleared its pool's quota flag](inactive-pg-cleared-quota-flag.md)
 - [An interrupted `token rotate` lost the new secret](interrupted-rotation-lost-secret.md)
@@ -352,6 +355,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Before the finalization, a cluster operation followed its token's revocation](revoked-admin-before-finalization.md)
 - [Before the finalization, a restarted majority waited for the whole history](pending-upgrade-delayed-quorum.md)
 - [Bulk writes let the slowest rack's daemons turn stale](slow-rack-turns-stale.md)
+- [CI exceeded its time budget](ci-exceeded-its-time-budget.md)
 - [CI upgraded only from release 0.2](ci-upgraded-only-from-0.2.md)
 - [Cancellations and acknowledged revocations waited for a new `tokens.bin`](cancellation-waited-for-the-token-file.md)
 - [Cancelling a thread in `fork()` deadlocked the library](cancelled-fork-deadlocked-the-library.md)
@@ -447,6 +451,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The upgrade test required an attachment that the library refuses](upgrade-test-required-a-refused-agent.md)
 - [The wrong commands waited for tokens.bin](wrong-commands-waited-for-the-token-file.md)
 - [Three commands evaded the guards on the map](commands-evaded-map-guards.md)
+- [Three expected failures depended on one attempt](expected-failures-depended-on-one-attempt.md)
 - [Tokens were judged by an uncertain time](token-expiry-by-uncertain-clocks.md)
 - [Trimming outran the example store's search for past intervals](store-trimming-outran-peering.md)
 - [Two false answers of `request_id_reused`](false-request-id-reused.md)
@@ -460,6 +465,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [`DaemonPgs` missed an interval within a gap](daemon-pgs-after-gap.md)
 - [`clustermapctl` altered or dropped what was typed](clustermapctl-altered-input.md)
 - [`clustermapctl` printed a fenced client like an unfenced one](fenced-client-printed-as-unfenced.md)
+- [`clustermapd repair` warned of stale indexes although it had rebuilt them](repair-warned-after-a-leader-change.md)
 - [`disk_low` omitted the member's directory and `run/`](disk-low-omitted-the-member-directory.md)
 - [`history` hid a deletion after another pool took the name](history-hid-a-deletion-after-a-rename.md)
 - [`history` omitted authors, deletions and its staleness](history-omitted-authors.md)
@@ -473,6 +479,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [`undo` computed a fence's TTL by the local clock](undo-shortened-a-fence.md)
 - [`undo` deleted a pool that nobody had reported empty](undo-deleted-unreported-pool.md)
 - [`undo` dropped the owner of a fence](undo-dropped-fence-owner.md)
+- [`undo` failed after a later command that changed nothing](undo-counted-a-command-without-effect.md)
 - [`undo` lifted the restriction of an enroller's agent](undo-lifted-an-agents-restriction.md)
 - [`undo` moved a host before it removed the flag of its rack](undo-moved-a-host-before-its-flag.md)
 - [`undo` restored a record for a reused id or name](undo-wrote-to-a-reused-id.md)
