@@ -10,12 +10,7 @@ timeout of 0.4 s. Its ballot had deposed the leader by then. The rule for 5 s ha
 
 **Fix.** That pre-vote counts only within the election timeout. No cost on the commit path.
 
-**What remains.** As in release 0.4, no election succeeds while every majority's round trip exceeds `election_timeout_ms`, so raise it
-for such links. The leader's renewal of its ballot after a mispredicted result is such an election too.
+**What remained.** No election succeeded over such links, and a member whose link to the slow leader was cut still started one.
+[Both are fixed](no-election-over-long-round-trips.md).
 
-A member whose link to the slow leader is cut still starts that election, because its pre-vote has no deadline. An independent model
-showed it with round trips of 1.5 s and 0.6 s: no write was applied for 27 s, until the latency ended, whereas release 0.4 kept its leader,
-as did this one without the cut. No fix was attempted. The members that grant a pre-vote do not know its round trip, and a deadline on
-the asking side would apply to every election, including those that first adopt a long log.
-
-**Tests.** `SlowMajority` in `leader_monitor_test.cc`, with an expected failure for each of the two remaining cases.
+**Tests.** `SlowMajority` in `leader_monitor_test.cc`.

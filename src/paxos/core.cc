@@ -105,6 +105,7 @@ void Core::adopt_promise(Ballot ballot, Ballot elected_ballot) {
 
 void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
   auto* follower = std::get_if<Follower>(&state_);
+  auto* candidate = std::get_if<Candidate>(&state_);
   switch (message.body_case()) {
     case pb::PaxosMessage::kRecover:
       answer_recover(sender_id, message.recover().nonce());
@@ -117,7 +118,13 @@ void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
       break;
     case pb::PaxosMessage::kPreVoteReply:
       if (follower != nullptr) follower->handle_pre_vote_reply(sender_id, message);
+      if (candidate != nullptr) candidate->record_reply(sender_id);
       leader_monitor_.handle_pre_vote_reply(sender_id, message);
+      break;
+    case pb::PaxosMessage::kAccepted:
+      // In another proposer's ballot, it is a shared vote and answers no request.
+      if (candidate != nullptr && get_proposer_id(message.promised_ballot()) == context_.member_id)
+        candidate->record_reply(sender_id);
       break;
     case pb::PaxosMessage::kFetch:
       log_fetcher_.handle_fetch(sender_id, message);
@@ -137,6 +144,7 @@ void Core::dispatch_message(MemberId sender_id, pb::PaxosMessage& message) {
 
 void Core::dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message) {
   if (auto* leader = std::get_if<Leader>(&state_)) {
+    if (message.has_promise()) leader->handle_promise(sender_id);
     if (message.has_accepted()) leader->handle_accepted(sender_id, message);
     if (message.has_read_request()) leader->handle_read_request(sender_id, message.read_request());
   } else if (auto* candidate = std::get_if<Candidate>(&state_)) {
@@ -331,6 +339,11 @@ std::optional<Duration> Core::get_notice_delay() const {
   const auto* leader = std::get_if<Leader>(&state_);
   const auto notice_time = leader != nullptr ? leader->get_notice_time() : std::nullopt;
   return notice_time ? std::optional(*notice_time - context_.now) : std::nullopt;
+}
+
+Duration Core::get_round_trip_time() const {
+  const auto* leader = std::get_if<Leader>(&state_);
+  return leader != nullptr ? leader->get_round_trip_time() : Duration::zero();
 }
 
 bool Core::is_late_voter() const {

@@ -79,6 +79,8 @@ class Core {
   [[nodiscard]] Effects take_effects();
   // The time until take_effects() has a commit notification, if one is pending.
   std::optional<Duration> get_notice_delay() const;
+  // The time that a majority took to acknowledge a recent heartbeat. 0 unless this member leads.
+  Duration get_round_trip_time() const;
 
   State get_state() const { return static_cast<State>(state_.index()); }
   // 0 unless this member leads, or has heard from the leader within the election timeout.

@@ -42,7 +42,7 @@ void Candidate::send_requests() {
 }
 
 void Candidate::handle_promise(MemberId sender_id, const pb::PaxosMessage& message) {
-  reply_times_[sender_id] = context_.now;
+  record_reply(sender_id);
   if (message.promise().durable()) promises_[sender_id] = message.last_position();
 }
 

@@ -51,6 +51,9 @@ class Candidate {
 
   void send_requests();
   void handle_promise(MemberId sender_id, const pb::PaxosMessage& message);
+  // `sender_id` has answered a request, possibly one from before this ballot. Those replies arrive until the first
+  // promises do, so a round trip above the election timeout does not end phase 1.
+  void record_reply(MemberId sender_id) { reply_times_[sender_id] = context_.now; }
   // Discards the promise of an earlier incarnation of `peer_id`.
   void void_votes(MemberId peer_id) { promises_.erase(peer_id); }
   // A majority has durably promised, and the highest of their accepted logs has been adopted.

@@ -146,6 +146,11 @@ void Leader::promote_learner() {
   if (has_responsive_majority(configuration)) append_configuration({}, configuration);
 }
 
+void Leader::handle_promise(MemberId sender_id) {
+  const auto follower = followers_.find(sender_id);
+  if (follower != followers_.end()) follower->second.reply_time = context_.now;
+}
+
 void Leader::handle_accepted(MemberId sender_id, const pb::PaxosMessage& message) {
   const auto follower = followers_.find(sender_id);
   if (follower == followers_.end()) return;
@@ -221,6 +226,18 @@ void Leader::track_configuration() {
   if (std::exchange(configuration_state_, state) != state) update_followers();
 }
 
+bool Leader::is_round_acknowledged(uint64_t heartbeat_round) const {
+  return has_majority(context_.get_configuration(), [&](MemberId voter_id) {
+    return voter_id == context_.member_id || followers_.at(voter_id).acknowledged_round >= heartbeat_round;
+  });
+}
+
+void Leader::measure_round_trip() {
+  if (!timed_round_ || !is_round_acknowledged(timed_round_->first)) return;
+  round_trip_time_ = context_.now - timed_round_->second;
+  timed_round_.reset();
+}
+
 void Leader::confirm_reads() {
   while (!confirming_reads_.tickets.empty() || !waiting_reads_.empty()) {
     // A read may join a batch until that batch's heartbeat is sent.
@@ -231,11 +248,7 @@ void Leader::confirm_reads() {
       confirming_reads_.heartbeat_round = heartbeat_round_ + 1;
       if (std::exchange(has_immediate_read_, false)) ++heartbeat_round_;
     }
-    const bool is_confirmed = has_majority(context_.get_configuration(), [&](MemberId voter_id) {
-      return voter_id == context_.member_id ||
-             followers_.at(voter_id).acknowledged_round >= confirming_reads_.heartbeat_round;
-    });
-    if (!is_confirmed) return;
+    if (!is_round_acknowledged(confirming_reads_.heartbeat_round)) return;
     // The confirming majority has shown its logs, so an entry that is still tentative is not chosen.
     const LogIndex voted_index = std::min(min_read_index_, context_.get_log().get_last_index());
     for (const auto& [reader_id, ticket] : std::exchange(confirming_reads_.tickets, {})) {
@@ -361,7 +374,11 @@ void Leader::send_messages() {
   promote_learner();
   schedule_notice();
   confirm_reads();
-  if (context_.poll_heartbeat(heartbeat_time_)) ++heartbeat_round_;
+  measure_round_trip();
+  if (context_.poll_heartbeat(heartbeat_time_)) {
+    ++heartbeat_round_;
+    if (!timed_round_) timed_round_.emplace(heartbeat_round_, context_.now);
+  }
   for (auto& [follower_id, progress] : followers_) send_accepts(follower_id, progress);
   advance_transfer();
 }

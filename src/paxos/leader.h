@@ -23,6 +23,8 @@ class Leader {
   // Returns the responsive voter with the most advanced disk, among those that satisfy `is_eligible`, or 0.
   MemberId find_successor(const std::function<bool(MemberId)>& is_eligible) const;
 
+  // Promises arrive until the first Accepted does, so a round trip above the election timeout causes no step-down.
+  void handle_promise(MemberId sender_id);
   void handle_accepted(MemberId sender_id, const pb::PaxosMessage& message);
   void handle_read_request(MemberId sender_id, const pb::PaxosMessage::ReadRequest& request);
   void handle_partial_message(MemberId peer_id);
@@ -32,6 +34,7 @@ class Leader {
   // A majority has stopped answering, or this member has been removed.
   bool must_step_down() const;
   std::optional<Duration> get_notice_time() const { return notice_time_; }
+  Duration get_round_trip_time() const { return round_trip_time_; }
 
  private:
   struct Progress {
@@ -64,7 +67,7 @@ class Leader {
   LogIndex append_configuration(std::string payload, const pb::PaxosConfiguration& configuration);
   void update_followers();
   void track_configuration();
-  // Whether `member_id` is this member or has recently answered an Accept.
+  // Whether `member_id` is this member or has recently answered an Accept or a Prepare of this ballot.
   bool is_responsive(MemberId member_id) const;
   bool is_change_in_progress() const;
   bool has_responsive_majority(const pb::PaxosConfiguration& configuration) const;
@@ -73,6 +76,8 @@ class Leader {
   void advance_commit_index();
   void schedule_notice();
   void promote_learner();
+  bool is_round_acknowledged(uint64_t heartbeat_round) const;
+  void measure_round_trip();
   void confirm_reads();
   void send_accepts(MemberId follower_id, Progress& progress);
   // Whether the own disk is too far behind the majority, in time or in bytes.
@@ -97,6 +102,8 @@ class Leader {
 
   uint64_t heartbeat_round_ = 0;
   Duration heartbeat_time_ = kDistantPast;
+  std::optional<std::pair<uint64_t, Duration>> timed_round_;  // An unacknowledged heartbeat, and when it was sent.
+  Duration round_trip_time_{};                                // Of the last timed round.
   std::map<MemberId, uint64_t> waiting_reads_;
   bool has_immediate_read_ = false;  // Among waiting_reads_.
   ReadBatch confirming_reads_;

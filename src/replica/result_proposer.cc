@@ -58,7 +58,8 @@ std::optional<Misprediction> ResultProposer::pop_confirmed_predictions() {
     const auto decision = tally_.decide_next_result();
     if (!decision) {
       // A follower that disagrees on an earlier command of the same entry cannot report until that one is installed.
-      const bool is_overdue = context_.now - wait_start_time_ >= context_.settings.paxos.election_timeout;
+      const Duration timeout = context_.settings.paxos.election_timeout + context_.core.get_round_trip_time();
+      const bool is_overdue = context_.now - wait_start_time_ >= timeout;
       return is_overdue ? std::optional(Misprediction{index}) : std::nullopt;
     }
     if (tally_.get_chain_hash() == prediction.chain_hash) continue;

@@ -134,8 +134,12 @@ TEST_P(LastingLatency, OfTwoFollowersCausesNoElection) {
 
 TEST_P(LastingLatency, OfAllMembersCausesNoElection) {
   partition_network({});
+  // Withholding adds a step in each direction. Together with the first latency, that would equal the election timeout.
+  EXPECT_EQ(run_load(1s, [&] { deliver_with_latency(0s); }), 0);
   EXPECT_EQ(run_load(60s, [&] { deliver_with_latency(latency = std::min<Duration>(latency + 10ms, GetParam() / 2)); }),
             0);
+  EXPECT_EQ(find_leader(), 1);
+  EXPECT_GT(members[3].chosen_payloads.size(), 550);
 }
 
 // The round trip between any two members exceeds the election timeout, and that of member 1 exceeds 1 s.
@@ -181,17 +185,10 @@ TEST_F(SlowMajority, FollowersWithTooSlowLinksForAnElectionKeepTheLeader) {
   EXPECT_GT(members[3].chosen_payloads.size(), 550);
 }
 
-// Expected failure: the other followers grant its pre-vote, which has no deadline, and it then fails as a candidate.
-TEST_F(SlowMajority, WritesSucceedIfOneFollowerIsCutOffFromTheLeader) {
-  const size_t chosen_count = count_entries_after_cut({5});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(chosen_count, 0), "chosen_count");
-}
+// The other followers grant its pre-vote, which has no deadline.
+TEST_F(SlowMajority, WritesSucceedIfOneFollowerIsCutOffFromTheLeader) { EXPECT_EQ(count_entries_after_cut({5}), 100); }
 
-// Expected failure: each candidate fails after the election timeout, before the first promise arrives.
-TEST_F(SlowMajority, WritesSucceedAfterTheLossOfTheLeader) {
-  const size_t chosen_count = count_entries_after_cut({2, 3, 4, 5});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(chosen_count, 0), "chosen_count");
-}
+TEST_F(SlowMajority, WritesSucceedAfterTheLossOfTheLeader) { EXPECT_EQ(count_entries_after_cut({2, 3, 4, 5}), 100); }
 
 TEST_F(SlowMajority, HigherElectionTimeoutPermitsAnElectionAfterTheLossOfTheLeader) {
   settings.election_timeout = 1s;
