@@ -52,6 +52,14 @@ bool needs_other_leader(const Context& context, const pb::ReplicaRequest::Submit
   });
 }
 
+// Otherwise a transfer to this member would depose the leader and then fail.
+bool reaches_voting_majority(const Context& context) {
+  return paxos::has_majority(context.core.get_configuration(), [&](MemberId voter_id) {
+    const std::string& state = context.members.get_status(voter_id).state();
+    return context.is_reachable(voter_id) && (state == "leader" || state == "follower");
+  });
+}
+
 }  // namespace
 
 pb::CommandError make_no_quorum_error(MemberId member_id) {
@@ -158,6 +166,14 @@ void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id)
 }
 
 void Forwarder::request_leadership(Submission& submission) {
+  if (!reaches_voting_majority(context_)) {
+    submission.decline_reason =
+        make_error(ErrorCode::kUnavailable,
+                   fmt::format("the leader runs another release, and member {} reaches no majority to take over; send "
+                               "the command to another upgraded member",
+                               context_.member_id));
+    return;
+  }
   submission.decline_reason = make_error(
       ErrorCode::kUnavailable,
       fmt::format("the leader runs another release, and has not transferred to member {} yet", context_.member_id));

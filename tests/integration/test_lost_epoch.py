@@ -8,13 +8,14 @@ import subprocess
 import pytest
 
 from harness import wait_until
-from harness.known_issues import check_promise, mark_known_issue
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.poison import signal_apply_workers
 from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command
 from harness.tokens import create_token, hash_token
 from harness.upgrades import replace_program, transfer_leadership
 from test_final_outcomes import submit_commands
 from test_guard_upgrade import OLD_PROGRAM
+from test_silent_roles import cut_link
 
 MARK_LOST = {"type": "daemon.mark_lost", "id": 0, "force": True}
 
@@ -72,6 +73,29 @@ def test_upgraded_member_forwards_no_mark_lost_to_a_leader_of_release_0_4(create
     result = mark_lost_after_batches(new_member, batch_count=2)
     assert not result.HasField("error"), result
     assert get_lost_epoch(new_member) == result.epoch
+
+
+@mark_known_issue("only a leader of release 0.4 is reachable, and the member that would take over lacks a majority")
+def test_mark_lost_on_an_upgraded_member_that_reaches_only_a_leader_of_release_0_4(create_cluster):
+    cluster = create_old_cluster(create_cluster, 4)
+    leader, new_member, *other_members = cluster.members
+    cluster.apply_command(make_daemon_command(0))
+    replace_program(new_member, "clustermapd")
+    for member in other_members:
+        cut_link(member, new_member)
+    wait_until(lambda: sum(item["reachable"] for item in new_member.get_status()["members"]) == 2, "the cut links")
+
+    def submit_under_leader():
+        leader.send_request("POST", "/v1/leader/transfer", {"member_id": leader.id})
+        response = new_member.send_command(MARK_LOST)
+        return response.status == 200 or "reaches no majority" in response.json["error"]["message"]
+
+    wait_until(submit_under_leader, "an answer other than no_quorum")
+    # A transfer to `new_member` would depose the leader and then fail.
+    items = wait_until(lambda: leader.get("/v1/commands?consistency=linearizable").json.get("items"), "the audit trail")
+    assert {"type": "leader.transfer", "member_id": new_member.id} not in [json.loads(item["body"]) for item in items]
+    is_applied = is_reached_within(lambda: new_member.send_command(MARK_LOST).status == 200, timeout_s=2)
+    check_promise(is_applied, "the member refuses daemon.mark_lost")
 
 
 @mark_known_issue("a leader of release 0.4 seals the epoch that `daemon.mark_lost` stores before its result")
