@@ -201,6 +201,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A member that missed replacements never asked the new members](lagging-member-and-new-peers.md)
 - [A member voted with another member's certificate](other-members-certificate.md)
 - [A member with a new disk ignored its updated config.toml](empty-member-ignored-its-updated-config.md)
+- [A member without a majority deposed a leader of 0.4 for each `daemon.mark_lost`](takeover-without-a-majority.md)
 - [A member without a store crash-looped on a full disk](no-space-for-a-new-store.md)
 - [A member without quorum denied a valid token](stale-node-denied-a-credential.md)
 - [A move by copy ended the quorum while one member was down](move-by-copy-ended-the-quorum.md)
@@ -328,7 +329,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An empty sender was recorded as the origin of a snapshot](empty-sender-became-import-origin.md)
 - [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
 - [An epoch from `published.bin` hid the history](recovered-epoch-hid-the-history.md)
-- [An idle cluster keeps the timeouts of slow disks](slow-disk-margin-outlasts-idle-time.md)
+- [An idle cluster kept the timeouts of slow disks](slow-disk-margin-outlasts-idle-time.md)
 - [An idle cluster with slow disks refused key denials and removals](slow-disks-refused-key-denial.md)
 - [An ignored status report left the earlier one in force](delayed-status-report-left-earlier-one.md)
 - [An import resumed, or deleted, the progress of another file from its path](import-resumed-another-file.md)
@@ -377,6 +378,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Lowered weights evaded the 75% minimum](restored-weights-evaded-the-in-ratio.md)
 - [Members that together had every request id could not complete each other](archive-download-discarded-results.md)
 - [No PG peered after a restore](restore-blocked-peering.md)
+- [No election succeeded while round trips exceeded the election timeout](no-election-over-long-round-trips.md)
 - [One cut link between followers failed their barriers](barrier-behind-cut-link.md)
 - [One fast clock erased the request ids of a majority](fast-clock-erased-request-ids.md)
 - [One import deleted the progress of another from the same path](imports-from-one-path-shared-progress.md)
