@@ -103,6 +103,12 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
     members_.record_status(sender_id, std::move(*message.mutable_status()), context_.now);
   }
   if (storage_failure_) return;
+  if (message.has_segment_fragment()) {
+    segment_assembler_.add_fragment(message.segment_fragment(), core_->get_commit_index(), context_.now);
+    return handle_partial_message(sender_id);
+  }
+  segment_splitter_.record_request(sender_id, message);
+  if (!segment_assembler_.assemble_message(sender_id, message, context_.now)) return;
   switch (message.body_case()) {
     case pb::PeerMessage::kPaxos:
       return handle_paxos_message(sender_id, std::move(*message.mutable_paxos()));
@@ -142,10 +148,13 @@ void Node::handle_paxos_message(MemberId sender_id, pb::PaxosMessage message) {
 void Node::handle_partial_message(MemberId sender_id) {
   core_->report_partial_message(sender_id);
   snapshots_.handle_partial_message(sender_id);
+  segment_assembler_.handle_partial_message(sender_id, context_.now);
 }
 
 void Node::handle_peer_disconnection(MemberId peer_id) {
   members_.record_disconnection(peer_id);
+  segment_splitter_.handle_disconnection(peer_id);
+  segment_assembler_.handle_disconnection(peer_id, context_.now);
   if (!storage_failure_) core_->report_disconnected(peer_id);
 }
 
@@ -359,9 +368,13 @@ void Node::transfer_to_complete_member() {
 void Node::send_messages(std::vector<paxos::OutgoingMessage>& messages) {
   // Connections are written in the order of their first message, so the members that wait for a reply come first.
   forwarder_.deliver_replies();
-  pb::PeerMessage message;
   for (paxos::OutgoingMessage& outgoing : std::exchange(messages, {})) {
+    pb::PeerMessage message;
     *message.mutable_paxos() = std::move(outgoing.message);
+    segment_assembler_.add_request(message, context_.now);
+    for (const pb::PeerMessage& fragment : segment_splitter_.split_segment(outgoing.receiver_id, message)) {
+      host_.send_to_peer(outgoing.receiver_id, fragment);
+    }
     host_.send_to_peer(outgoing.receiver_id, message);
   }
   host_.flush_output();

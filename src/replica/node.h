@@ -4,6 +4,7 @@
 #include "replica/forwarder.h"
 #include "replica/leader.h"
 #include "replica/seal_announcer.h"
+#include "replica/segment_fragments.h"
 #include "replica/snapshot_exchange.h"
 #include "store/log_store.h"
 
@@ -158,6 +159,8 @@ class Node {
   SealAnnouncer chosen_seal_announcer_{context_, Stage::kChosen};
   SealAnnouncer synced_seal_announcer_{context_, Stage::kSynced};
   SnapshotExchange snapshots_;
+  SegmentSplitter segment_splitter_;
+  SegmentAssembler segment_assembler_;
   std::optional<Leader> leader_;
   RequestLookup request_lookup_{context_, std::bind_front(&Node::admit_forward, this)};
 

@@ -48,13 +48,22 @@ class EpochLog:
         assert self.get_required_epoch() > 0
 
 
-def restart_behind_link(cluster, member, stack):
-    """A new link takes over the member's peer address, so that no one can bypass it."""
-    member.kill()
+def move_listeners(cluster, member):
+    """From its next start, `member` listens on new ports that its peers do not know. Returns the peer port."""
     port = cluster.ports.allocate_ports(3)
-    link = stack.enter_context(contextlib.closing(SlowLink(member.port, port)))
     config = re.sub(r"(?m)^listen = .*", f'listen = "127.0.0.1:{port}"', member.config_file.read_text())
     member.config_file.write_text(config)
     member.https_port, member.subscriber_port = port + 1, port + 2
+    return port
+
+
+def move_behind_link(cluster, member, stack):
+    """A new link takes over the stopped member's peer address, so that no one can bypass it."""
+    return stack.enter_context(contextlib.closing(SlowLink(member.port, move_listeners(cluster, member))))
+
+
+def restart_behind_link(cluster, member, stack):
+    member.kill()
+    link = move_behind_link(cluster, member, stack)
     cluster.start()
     return link

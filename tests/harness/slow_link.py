@@ -12,11 +12,16 @@ class SlowLink:
     """Forwards connections from `port` to `target_port` on loopback.
 
     `bytes_per_second` limits each direction of each connection; it may be changed at any time, and None lifts it.
+    While `max_connection_bytes` is set, a connection closes once it has forwarded that many bytes in one direction.
     """
 
     def __init__(self, port: int, target_port: int, bytes_per_second: float | None = None) -> None:
         self.port = port
         self.bytes_per_second = bytes_per_second
+        self.max_connection_bytes: int | None = None
+        self.exhausted_connection_count = 0
+        self.forwarded_bytes = 0
+        self._counter_lock = threading.Lock()
         self._target_port = target_port
         self._listener = socket.create_server(("127.0.0.1", port))
         self._sockets = [self._listener]
@@ -50,10 +55,20 @@ class SlowLink:
     def _forward_bytes(self, source: socket.socket, target: socket.socket) -> None:
         with contextlib.suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            limited_bytes = 0
             while data := source.recv(1 << 16):
+                if (max_bytes := self.max_connection_bytes) is not None:
+                    data = data[: max_bytes - limited_bytes]
+                    limited_bytes += len(data)
+                is_exhausted = limited_bytes == max_bytes
+                with self._counter_lock:
+                    self.forwarded_bytes += len(data)
+                    self.exhausted_connection_count += is_exhausted
                 while data and (rate := self.bytes_per_second):
                     chunk, data = data[:CHUNK_BYTES], data[CHUNK_BYTES:]
                     target.sendall(chunk)
                     time.sleep(len(chunk) / rate)
                 target.sendall(data)
+                if is_exhausted:
+                    break
         self._close_sockets(source, target)

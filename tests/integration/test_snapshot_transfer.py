@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
+from harness.freshness import move_listeners
 from harness.load import CommandSender
 from harness.known_issues import is_reached_within
 from harness.replica_connection import list_warning_codes
@@ -21,8 +22,9 @@ from harness.upgrades import replace_program
 
 
 def start_behind_links(cluster, stack, bytes_per_second):
-    """Starts member 1. It has the lowest id, so it and its peers use only the connections that it opens."""
+    """Starts member 1. Its peers cannot connect to it, because their connections would bypass the links."""
     member = cluster.members[0]
+    move_listeners(cluster, member)
     links = []
     for peer in cluster.members[1:]:
         link = SlowLink(cluster.ports.allocate_ports(), peer.port, bytes_per_second)
@@ -162,5 +164,6 @@ def test_snapshot_finishes_on_a_link_that_needs_seconds_for_each_megabyte(create
 
     wait_until(is_history_trimmed, "the trimming of the history")
     with contextlib.ExitStack() as stack:
-        start_behind_links(cluster, stack, 500_000)
+        links = start_behind_links(cluster, stack, 500_000)
         cluster.wait_for_convergence()
+        assert sum(link.forwarded_bytes for link in links) >= 5 * 200 * 3000, "the snapshot bypassed the links"
