@@ -1,6 +1,6 @@
 # A download restarted without end on a slow link
 
-Status: partly open. Found by two models, testing consensus and reports.
+Status: current. Found by two models, testing consensus and reports.
 
 ## Symptom
 
@@ -26,13 +26,8 @@ begun to arrive is repeated only after 3 s of silence, or when the connection cl
 A source that falls silent in the middle of a large Fetch reply delays an election by 3 s instead of 0.4 s. A sender keeps
 one chunk for each receiver, and its log for at most 256 MiB of later changes.
 
-## Open
-
-The second case's script failed again in 1 of 14 runs: after 152 s the link had carried 19 MB instead of the usual 10 to 12, and the
-member's last log lines were connections that had timed out. The script's link drops packets, and a connection closes after 3 s without an
-acknowledgement. A Fetch reply of up to 8 MiB is one message, so the next connection repeats it. That is the inferred cause of that run;
-`test_member_catches_up_although_its_connections_close`, an expected failure, shows the mechanism. No fix was attempted. Sizing Fetch
-replies like snapshot chunks would be the first to try.
+The second case had two more causes, whose fix also lengthened that timeout:
+[closed connections and repeated windows](log-download-repeated-its-bytes.md).
 
 ## Tests
 

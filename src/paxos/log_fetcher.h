@@ -29,10 +29,13 @@ class LogFetcher {
   };
 
   pb::PaxosMessage::Fetch& queue_fetch(MemberId peer_id);
+  Duration get_partial_reply_timeout() const;
   bool is_window_arriving() const;
   // If a segment is slow, tests once whether another peer with the source's log is faster. The slow link may be this
   // member's, so that peer is asked for no whole window.
   void probe_other_source();
+  // Sizes the next window by the rate of the one that has just ended.
+  void resize_window();
 
   Context& context_;
   Ballot min_ballot_ = 0;
@@ -40,6 +43,11 @@ class LogFetcher {
   Duration request_time_ = kDistantPast;
   bool is_window_expected_ = false;
   Duration partial_reply_time_ = kDistantPast;  // When bytes of the requested window last arrived.
+  Duration window_request_time_{};
+  size_t received_window_bytes_ = 0;
+  // A window cannot be cancelled, so a repeated Fetch costs a slow link as much time as a window takes.
+  size_t max_window_bytes_ = 0;
+  Duration slow_window_time_{};  // That the previous window took, or 0 if it was fast.
   uint64_t nonce_ = 0;  // Changes with every merged window, so that a duplicate reply causes no further request.
   pb::PaxosPosition cursor_;
   Duration segment_start_time_{};  // Of the wait for the next segment.
