@@ -157,6 +157,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A delayed withdrawal left its failure report in force](delayed-withdrawal-was-ignored.md)
 - [A direct client never received a section that its grant gained](widened-grant-at-direct-client.md)
 - [A disk snapshot overwrote an intact copy in the example store](store-disk-snapshot.md)
+- [A download of the log repeated its bytes](log-download-repeated-its-bytes.md)
 - [A download restarted without end on a slow link](snapshot-restarted-on-slow-link.md)
 - [A drain of daemons in maintenance ignored the step limit](drain-in-maintenance-ignored-steps.md)
 - [A failed certificate reload was only logged](silent-certificate-reload-failure.md)
