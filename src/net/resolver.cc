@@ -6,8 +6,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 #include <span>
 #include <utility>
+
+#include "os/files.h"
 
 namespace clustermap::net {
 namespace {
@@ -15,11 +18,24 @@ namespace {
 constexpr std::array kFamilies = {AF_INET, AF_INET6};
 constexpr std::chrono::seconds kAnswerLifetime{5};
 constexpr std::chrono::milliseconds kFailureLifetime{500};
-// The wait before the next name server is asked too. It doubles in each round, and a late answer still counts.
+// The wait before the next name server is asked too. It doubles in each round. A late answer still counts, unless it
+// uses TCP or another server has answered.
 constexpr int kServerTimeoutMs = 200;
 constexpr int kRoundCount = 5;
+constexpr int kSlowServerTimeoutMs = 5000;  // glibc's default.
 
 bool is_negative_answer(int status) { return status == ARES_ENOTFOUND || status == ARES_ENODATA; }
+
+// c-ares 1.18 ignores `options use-vc`.
+bool is_tcp_required() try {
+  const std::string contents = os::read_file("/etc/resolv.conf");
+  return std::ranges::any_of(std::views::split(contents, '\n'), [](const auto& characters) {
+    const std::string_view line(characters.begin(), characters.end());
+    return line.starts_with("options") && line.find("use-vc") < line.find_first_of("#;");
+  });
+} catch (const std::system_error&) {
+  return false;
+}
 
 // Returns the absolute names to query for `host`, in the order of resolv.conf(5).
 std::deque<std::string> list_search_names(const std::string& host) {
@@ -46,7 +62,7 @@ std::deque<std::string> list_search_names(const std::string& host) {
 // search list itself, because c-ares stops at a domain whose servers fail, where glibc continues.
 class Resolver::Query {
  public:
-  enum class Source : uint8_t { kHostsFile, kDns };
+  enum class Source : uint8_t { kHostsFile, kDns, kSlowDns };
 
   // A query of the hosts file is finished on return. `on_finish` runs from the poller and may destroy this object.
   Query(Poller& poller, Source source, const std::string& host, int family, Callback on_finish)
@@ -54,15 +70,17 @@ class Resolver::Query {
         timer_(poller),
         on_finish_(std::move(on_finish)),
         family_(family),
-        names_(source == Source::kDns ? list_search_names(host) : std::deque{host}) {
+        names_(source == Source::kHostsFile ? std::deque{host} : list_search_names(host)) {
     std::string lookups = source == Source::kHostsFile ? "f" : "b";
     ares_options options{};
-    options.timeout = kServerTimeoutMs;
-    options.tries = kRoundCount;
+    options.flags = source != Source::kHostsFile && is_tcp_required() ? ARES_FLAG_USEVC : 0;
+    options.timeout = source == Source::kSlowDns ? kSlowServerTimeoutMs : kServerTimeoutMs;
+    options.tries = source == Source::kSlowDns ? 1 : kRoundCount;
     options.lookups = lookups.data();
     options.sock_state_cb = update_socket;
     options.sock_state_cb_data = this;
-    const int mask = ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_LOOKUPS | ARES_OPT_SOCK_STATE_CB | ARES_OPT_DOMAINS;
+    const int mask = ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_LOOKUPS | ARES_OPT_SOCK_STATE_CB |
+                     ARES_OPT_DOMAINS | (options.flags != 0 ? ARES_OPT_FLAGS : 0);
     if (const int status = ares_init_options(&channel_, &options, mask); status == ARES_SUCCESS) {
       query_next_name();
     } else {
@@ -77,6 +95,7 @@ class Resolver::Query {
   }
 
   int get_status() const { return status_.value_or(ARES_ETIMEOUT); }
+  bool has_server_timed_out() const { return timeout_count_ > 0; }
   const std::vector<SocketAddress>& get_addresses() const { return addresses_; }
 
  private:
@@ -87,9 +106,10 @@ class Resolver::Query {
                                     [query, socket] { query->process_socket(socket); });
   }
 
-  static void store_answer(void* argument, int status, int /*timeout_count*/, ares_addrinfo* answer) {
+  static void store_answer(void* argument, int status, int timeout_count, ares_addrinfo* answer) {
     auto* query = static_cast<Query*>(argument);
     query->status_ = status;
+    query->timeout_count_ += timeout_count;
     if (answer == nullptr) return;
     for (const ares_addrinfo_node* node = answer->nodes; node != nullptr; node = node->ai_next) {
       query->addresses_.emplace_back(*node->ai_addr);
@@ -131,6 +151,7 @@ class Resolver::Query {
   int family_;
   std::deque<std::string> names_;  // Not yet queried.
   ares_channel channel_ = nullptr;
+  int timeout_count_ = 0;
   std::optional<int> status_;
   std::optional<int> failure_;  // Of an earlier name.
   std::vector<SocketAddress> addresses_;
@@ -179,6 +200,20 @@ void Resolver::finish_query(const std::string& host, size_t family_index) {
       if (is_negative_answer(entry.status)) entry.addresses.clear();
     }
   }
+  if (family.status == ARES_SUCCESS) {
+    family.slow_query.reset();
+  } else if (!has_answer && query->has_server_timed_out() && !family.slow_query) {
+    family.slow_query = std::make_unique<Query>(poller_, Query::Source::kSlowDns, host, kFamilies[family_index],
+                                                [this, host, family_index] { finish_slow_query(host, family_index); });
+  }
+  on_change_(host);
+}
+
+void Resolver::finish_slow_query(const std::string& host, size_t family_index) {
+  Family& family = hosts_.at(host)[family_index];
+  const std::unique_ptr<Query> query = std::move(family.slow_query);
+  if (query->get_addresses().empty()) return;
+  family.addresses = query->get_addresses();
   on_change_(host);
 }
 

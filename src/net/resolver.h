@@ -38,10 +38,13 @@ class Resolver {
     std::unique_ptr<Query> query;
     Clock::time_point refresh_time;
     int status = 0;  // Of the last query, as a c-ares code.
+    // Repeats a query that failed after a server's timeout, with a longer one. Nothing waits for it.
+    std::unique_ptr<Query> slow_query{};
   };
   using Families = std::array<Family, 2>;  // IPv4 and IPv6.
 
   void finish_query(const std::string& host, size_t family_index);
+  void finish_slow_query(const std::string& host, size_t family_index);
 
   Poller& poller_;
   ChangeHandler on_change_;

@@ -1,9 +1,11 @@
 """A DNS server for tests that run in a network namespace of their own."""
 
+import contextlib
 import ipaddress
 import socket
 import struct
 import threading
+import time
 
 TYPE_A, TYPE_AAAA = 1, 28
 HEADER_SIZE = 12
@@ -16,6 +18,11 @@ class NameServer:
         self.addresses_by_name = {}
         self.is_silent = lambda name, record_type: False
         self.is_failing = lambda name: False  # Selects the queries that get SERVFAIL.
+        self.delay_s = 0  # Of each response.
+        self.is_udp_dropped = False
+        self.is_udp_truncated = False
+        self._listener = socket.create_server((host, 53))
+        threading.Thread(target=self._accept_connections, daemon=True).start()
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.bind((host, 53))
         threading.Thread(target=self._serve_queries, daemon=True).start()
@@ -23,10 +30,25 @@ class NameServer:
     def _serve_queries(self):
         while True:
             query, sender = self._socket.recvfrom(512)
-            if response := self._make_response(query):
+            if self.is_udp_dropped or not (response := self._make_response(query, self.is_udp_truncated)):
+                continue
+            if self.delay_s:
+                threading.Timer(self.delay_s, self._socket.sendto, (response, sender)).start()
+            else:
                 self._socket.sendto(response, sender)
 
-    def _make_response(self, query):
+    def _accept_connections(self):
+        while True:
+            threading.Thread(target=self._serve_connection, args=(self._listener.accept()[0],), daemon=True).start()
+
+    def _serve_connection(self, connection):
+        with connection, contextlib.suppress(OSError):
+            while header := connection.recv(2, socket.MSG_WAITALL):
+                if response := self._make_response(connection.recv(int.from_bytes(header, "big"), socket.MSG_WAITALL)):
+                    time.sleep(self.delay_s)
+                    connection.sendall(len(response).to_bytes(2, "big") + response)
+
+    def _make_response(self, query, is_truncated=False):
         labels, offset = [], HEADER_SIZE
         while size := query[offset]:
             labels.append(query[offset + 1:offset + 1 + size].decode())
@@ -44,5 +66,7 @@ class NameServer:
         flags = 0x8580 if name in self.addresses_by_name else 0x8583
         if self.is_failing(name):
             flags, answers = 0x8582, []
+        if is_truncated:
+            flags, answers = flags | 0x200, []
         header = query[:2] + struct.pack("!HHHHH", flags, 1, len(answers), 0, 0)
         return header + query[HEADER_SIZE:offset + 5] + b"".join(answers)

@@ -129,6 +129,30 @@ def test_search_continues_after_a_domain_whose_servers_fail(site):
 
 
 @run_in_namespace
+def test_slow_name_server_overrides_a_later_one_without_the_zone(site):
+    NameServer("127.0.0.4")
+    site.configure_resolver("127.0.0.3", "127.0.0.4")
+    site.name_server.delay_s = 1
+    site.start_members()
+    site.wait_for_local_commit()
+
+
+@run_in_namespace
+def test_slow_answer_over_tcp_is_accepted(site):
+    site.name_server.delay_s, site.name_server.is_udp_truncated = 0.45, True
+    site.start_members()
+    site.wait_for_local_commit()
+
+
+@run_in_namespace
+def test_option_use_vc_selects_tcp(site):
+    site.resolver_file.write_text("nameserver 127.0.0.3\noptions use-vc\n")
+    site.name_server.is_udp_dropped = True
+    site.start_members()
+    site.wait_for_local_commit()
+
+
+@run_in_namespace
 def test_last_good_addresses_outlast_dns(site):
     site.start_cluster()
     site.name_server.addresses_by_name = {}
