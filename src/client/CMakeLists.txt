@@ -25,7 +25,9 @@ target_compile_features(clustermap_shared PUBLIC cxx_std_20)
 target_include_directories(clustermap_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                     $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_libraries(clustermap_shared PRIVATE clustermap_client)
-target_link_options(clustermap_shared PRIVATE LINKER:--version-script=${export_list} LINKER:--gc-sections)
+# With nodelete, the destructors of os::get_thread_object() remain mapped after dlclose().
+target_link_options(clustermap_shared PRIVATE LINKER:--version-script=${export_list} LINKER:--gc-sections
+                    LINKER:-z,nodelete)
 
 include(CMakePackageConfigHelpers)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/clustermap)

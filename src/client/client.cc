@@ -124,12 +124,14 @@ class Client::Implementation {
 Client::Client(ClientOptions options, const PrivateKey& key) : Client(std::move(options), key, {}) {}
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): as in the other constructor.
-Client::Client(ClientOptions options, const PrivateKey& key, const ExtendedOptions& extended_options)
+Client::Client(ClientOptions options, const PrivateKey& key, const ExtendedOptions& extended_options) try
     : implementation_(std::make_unique<Implementation>(*this, options, key, extended_options)) {
   implementation_->network_thread = start_service(implementation_->runner);
   if (options.on_epoch || implementation_->has_status_callback) {
     implementation_->callback_thread = start_service(implementation_->dispatcher);
   }
+} catch (const std::system_error& error) {
+  throw ClientError(get_name(ErrorCode::kIoError), error.what());
 }
 
 Client::~Client() {

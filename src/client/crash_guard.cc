@@ -77,12 +77,15 @@ Error make_start_error(const char* function_name) {
 
 }  // namespace
 
-CrashGuard::~CrashGuard() {
+void CrashGuard::cancel_trials() {
+  start_timer_.cancel();
+  waiting_trials_.clear();
   for (const Child& child : children_) {
     // The application may have reaped the child, or this process may be the result of its own fork().
     if (waitpid(child.process_id, nullptr, WNOHANG) == 0) kill(child.process_id, SIGKILL);
-    std::ignore = reap_child(child);
+    release_child(child);
   }
+  children_.clear();
 }
 
 void CrashGuard::add_trial(Trial trial) {
@@ -91,6 +94,7 @@ void CrashGuard::add_trial(Trial trial) {
 }
 
 void CrashGuard::start_next_trial() {
+  if (waiting_trials_.empty()) return;  // add_trial() has started the timer, and then lacked memory.
   const Trial trial = std::move(waiting_trials_.front());
   waiting_trials_.pop_front();
   const net::Clock::time_point start_time = net::Clock::now();
@@ -139,7 +143,7 @@ void CrashGuard::schedule_exit_check() {
 
 void CrashGuard::replace_stalled_child(std::list<Child>::iterator child) {
   kill(child->process_id, SIGKILL);
-  std::ignore = reap_child(*child);
+  release_child(*child);
   runs_fork_handlers_ = true;
   add_trial(std::move(child->trial));
   children_.erase(child);
@@ -152,11 +156,16 @@ void CrashGuard::finish_child(std::list<Child>::iterator child) {
   on_result(status);
 }
 
-// Success is read from the pipe, because the application may reap the child or ignore SIGCHLD.
-Status CrashGuard::reap_child(const Child& child) {
+int CrashGuard::release_child(const Child& child) {
   poller_.unwatch_descriptor(child.pipe.get());
   int exit_status = child.exit_status;
   TEMP_FAILURE_RETRY(waitpid(child.process_id, &exit_status, 0));
+  return exit_status;
+}
+
+// Success is read from the pipe, because the application may reap the child or ignore SIGCHLD.
+Status CrashGuard::reap_child(const Child& child) {
+  const int exit_status = release_child(child);
   if (char result = 0; read(child.pipe.get(), &result, 1) == 1) return {};
   if (WIFSIGNALED(exit_status) && (WTERMSIG(exit_status) == SIGKILL || WTERMSIG(exit_status) == SIGALRM)) {
     return Error{ErrorCode::kUnavailable, "the child process that tried it was killed or timed out"};

@@ -34,9 +34,11 @@ class CrashGuard {
 
   explicit CrashGuard(net::Poller& poller) : poller_(poller), start_timer_(poller) {}
   CrashGuard(const CrashGuard&) = delete;
-  ~CrashGuard();
+  ~CrashGuard() { cancel_trials(); }
 
   void add_trial(Trial trial);
+  // Ends all trials without a result.
+  void cancel_trials();
 
  private:
   struct Child {
@@ -53,6 +55,8 @@ class CrashGuard {
   void schedule_exit_check();
   void replace_stalled_child(std::list<Child>::iterator child);
   void finish_child(std::list<Child>::iterator child);
+  // Waits for the exit of `child`, and returns its status. Allocates no memory.
+  int release_child(const Child& child);
   Status reap_child(const Child& child);
 
   net::Poller& poller_;

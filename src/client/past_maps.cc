@@ -54,7 +54,13 @@ void PastMaps::record_map(const ClusterMap& map) {
 }
 
 void PastMaps::add_request(Request request) {
-  continue_request(reconstructions_.emplace(reconstructions_.end(), std::move(request), checkpoints_), {});
+  const auto reconstruction = reconstructions_.emplace(reconstructions_.end(), std::move(request), checkpoints_);
+  try {
+    continue_request(reconstruction, {});
+  } catch (...) {
+    reconstructions_.erase(reconstruction);
+    throw;
+  }
 }
 
 void PastMaps::handle_page(const pb::HistoryPage& page, EpochRange safe_epochs, SectionMask permitted_sections,
@@ -82,19 +88,35 @@ void PastMaps::handle_page(const pb::HistoryPage& page, EpochRange safe_epochs, 
 }
 
 Status PastMaps::restart_request(Reconstruction& reconstruction, SectionMask permitted_sections,
-                                 const ClusterMap& newest_map) {
-  Request request = reconstruction.get_request();
+                                 const ClusterMap& newest_map) try {
+  Request request = reconstruction.make_remaining_request();
   if ((newest_map.get_state().contents.sections & ~permitted_sections) != 0 ||
       (request.sections & permitted_sections) == 0) {
     return Error{ErrorCode::kUnavailable, "the grant has lost a section that the request needs"};
   }
-  request.first_visited_epoch = reconstruction.get_next_epoch();
   reconstruction = Reconstruction(std::move(request), {checkpoints_.front(), newest_map});
   return {};
+} catch (const std::bad_alloc&) {
+  return make_memory_error();
 }
 
 void PastMaps::retry_requests() {
   for (const pb::HistoryQuery& query : std::exchange(postponed_queries_, {})) send_query_(query);
+}
+
+void PastMaps::restart_requests() {
+  if (guard_ != nullptr) guard_->cancel_trials();
+  postponed_queries_.clear();
+  for (auto next = reconstructions_.begin(); next != reconstructions_.end();) {
+    const auto reconstruction = next++;
+    Status status;
+    try {
+      *reconstruction = Reconstruction(reconstruction->make_remaining_request(), checkpoints_);
+    } catch (const std::bad_alloc&) {
+      status = make_memory_error();  // The constructor may visit a map, and an interrupted visit cannot be repeated.
+    }
+    continue_request(reconstruction, status);
+  }
 }
 
 void PastMaps::index_epochs(Position reconstruction, EpochRange safe_epochs) {
@@ -135,6 +157,12 @@ PastMaps::Reconstruction::Reconstruction(Request request, const std::deque<Clust
   const uint64_t distance = next_epoch_ - earlier_map.get_epoch();
   is_rewinding_ = distance > std::min<uint64_t>(kMaxReplayedEpochs, later_map_.get_epoch() - next_epoch_);
   set_map(select_sections(earlier_map, request_.sections), {});
+}
+
+PastMaps::Request PastMaps::Reconstruction::make_remaining_request() const {
+  Request request = request_;
+  request.first_visited_epoch = next_epoch_;
+  return request;
 }
 
 pb::HistoryQuery PastMaps::Reconstruction::make_query() const {
@@ -210,6 +238,8 @@ Status PastMaps::Reconstruction::index_next_epoch() try {
   }
   set_map(advance_map(std::exchange(needs_rebuild_, false) ? ClusterMap() : map_, epoch, is_skipped), keys);
   return {};
+} catch (const std::bad_alloc&) {
+  return make_memory_error();
 } catch (const std::exception& error) {
   return Error{ErrorCode::kIndexFailed, fmt::format("cannot index epoch {}: {}", next_epoch_, error.what())};
 }

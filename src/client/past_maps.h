@@ -11,6 +11,9 @@
 
 namespace clustermap::client {
 
+// The message is short enough to need no allocation.
+inline Error make_memory_error() { return {ErrorCode::kIoError, "out of memory"}; }
+
 // Rebuilds past maps from the cluster's history: by deltas from a checkpoint shortly before the epoch, and otherwise
 // by a MapRewinder. It indexes only the maps that are requested, and never a record that a member has quarantined.
 // Requests proceed concurrently. Not thread-safe.
@@ -20,7 +23,7 @@ class PastMaps {
     EpochNumber epoch = 0;  // Must not exceed the last recorded epoch.
     ClusterMap base_map{};
     std::chrono::steady_clock::time_point deadline;       // After it, the request may be dropped without a result.
-    std::function<void(Result<ClusterMap>)> on_result{};  // Takes the map of `epoch`, or `index_failed`.
+    std::function<void(Result<ClusterMap>)> on_result{};  // Takes the map of `epoch`, or an error.
     // If set, it first takes the maps from `first_visited_epoch` through `epoch`, in order. Their indexes omit the
     // records with `quarantined_keys`, and those for which `is_skipped` holds.
     std::function<void(const ClusterMap&, const std::vector<std::string>& quarantined_keys)> visit_map{};
@@ -41,6 +44,7 @@ class PastMaps {
 
   // Takes every map in ascending order, starting with that of epoch 0.
   void record_map(const ClusterMap& map);
+  // After an exception, `request` has not been added.
   void add_request(Request request);
   // This code has already indexed `safe_epochs`, so they need no trial, whose cost grows with the application's memory.
   // `page` has at most `permitted_sections`. A request that needs more restarts from `newest_map`, once that has no
@@ -50,6 +54,9 @@ class PastMaps {
   // A request is postponed, until shortly before its deadline, while its relay lags or has no upstream.
   bool has_postponed_requests() const { return !postponed_queries_.empty(); }
   void retry_requests();
+  // Call this after an exception from a member function or from the guard, before the next page. It cancels the guard's
+  // trials, and starts each request again at the first epoch that it has not visited.
+  void restart_requests();
 
  private:
   class Reconstruction {
@@ -60,6 +67,7 @@ class PastMaps {
     EpochNumber get_next_epoch() const { return next_epoch_; }
     bool is_done() const { return !is_rewinding_ && map_.get_epoch() == request_.epoch; }
     const ClusterMap& get_map() const { return map_; }
+    Request make_remaining_request() const;
     pb::HistoryQuery make_query() const;
     // Verifies the epochs of `page`, and interprets no record.
     Status handle_page(const pb::HistoryPage& page);

@@ -5,6 +5,7 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -88,7 +89,12 @@ void PrivateKey::save_file(const std::filesystem::path& key_file) const {
   try {
     // O_EXCL reserves the name, so an existing key is never replaced.
     const os::File reservation(key_file, O_WRONLY | O_CREAT | O_EXCL, 0600);
-    os::write_file(key_file, encode_pem(seed_));
+    try {
+      os::write_file(key_file, encode_pem(seed_));
+    } catch (...) {
+      unlink(key_file.c_str());
+      throw;
+    }
   } catch (const std::system_error& error) {
     throw ClientError(error.code() == std::errc::file_exists ? "already_exists" : "io_error", error.what());
   }

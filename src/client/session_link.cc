@@ -38,8 +38,11 @@ void RelayLink::handle_connect(Result<int> descriptor, const std::string& host, 
   const int enabled = 1;
   setsockopt(*descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
   net::limit_retransmission_timeout(*descriptor);
-  socket_.emplace(group_.tls_context.get_current(), *descriptor, host, alpn_list);
+  UniqueDescriptor owned_descriptor(*descriptor);
+  // close_link() uses this element once `socket_` is set.
   group_.links.resize(std::max(group_.links.size(), static_cast<size_t>(*descriptor) + 1));
+  SSL_CTX* const context = group_.tls_context.get_current();
+  socket_.emplace(context, owned_descriptor.release(), host, alpn_list);
   group_.links[*descriptor] = this;
   if (control_epoll(EPOLL_CTL_ADD) == 0) return owner_.handle_connect(id_);
   owner_.handle_close(id_, {ErrorCode::kConnectionFailed, "epoll_ctl: " + std::system_category().message(errno)});
@@ -56,6 +59,7 @@ void RelayLink::close_link() {
 
 Status RelayLink::check_relay() const {
   if (!socket_ || !socket_->is_established()) return {};
+  if (Status status = group_.tls_context.check_deny_list(); !status) return status;
   const Status status = group_.tls_context.check_peer(socket_->get_peer(), owner_.get_records());
   // The code `revoked` would mean that the subscriber is.
   return status ? owner_.check_certificate(id_, socket_->get_peer().name)

@@ -84,7 +84,7 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
     net::read_denied_keys(net::get_denied_keys_file(config_.ca_file));
     start_connections();
   } catch (const std::runtime_error& error) {
-    throw ClientError(get_name(ErrorCode::kInvalidArgument), error.what());
+    throw make_open_error(error);
   }
 }
 
@@ -137,14 +137,14 @@ void Subscription::restart_connections(const char* cause) try {
   poller_.start_recovery_timer(net::Clock::now() + kAgentRestartTime, [this] {
     start_connections();
     if (peering_requests_) send_peering_requests();
-    past_maps_.retry_requests();
+    past_maps_.restart_requests();
   });
   set_state(SourceState::kAwaitingFallback);
   source_.set_confirmation_time(feed::kNeverConfirmed);
   record_failure({ErrorCode::kIoError, cause}, 0);
   on_change_();
 } catch (const std::bad_alloc&) {
-  record_failure({ErrorCode::kIoError, "out of memory"}, 0);  // Short enough to need no allocation.
+  record_failure(make_memory_error(), 0);
 }
 
 void Subscription::set_state(SourceState state) {
@@ -210,10 +210,13 @@ bool Subscription::check_idleness() {
          !is_stale();
 }
 
-void Subscription::request_past_map(PastMaps::Request request) {
+void Subscription::request_past_map(const PastMaps::Request& request) try {
   // Without notifications, no map of the agent has been recorded.
   past_maps_.record_map(get_map());
-  past_maps_.add_request(std::move(request));
+  past_maps_.add_request(request);
+} catch (const std::bad_alloc&) {
+  request.on_result(make_memory_error());
+  throw;
 }
 
 void Subscription::require_daemon() const {

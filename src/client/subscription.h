@@ -75,7 +75,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   // While set, each epoch from an agent causes a call of that handler.
   void set_waiting(bool is_waiting);
   // The epochs of `request` must not exceed that of get_map().
-  void request_past_map(PastMaps::Request request);
+  void request_past_map(const PastMaps::Request& request);
 
   // Thread-safe. Throws ClientError `forbidden` for a client.
   void require_daemon() const;

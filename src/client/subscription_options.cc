@@ -8,6 +8,7 @@
 #include "map/address.h"
 #include "map/keys.h"
 #include "module/map_limits.h"
+#include "os/resource_error.h"
 
 namespace clustermap::client {
 namespace {
@@ -46,12 +47,16 @@ SubscriptionOptions complete_options(SubscriptionOptions options, const ClientCo
   return options;
 }
 
+ClientError make_open_error(const std::runtime_error& cause) {
+  return {get_name(os::is_resource_error(cause) ? ErrorCode::kIoError : ErrorCode::kInvalidArgument), cause.what()};
+}
+
 ClientConfig read_client_config(const std::filesystem::path& config_file) {
   require_argument(!config_file.empty(), "config_file is not set");
   try {
     return load_client_config(config_file);
   } catch (const std::runtime_error& error) {
-    throw ClientError(get_name(ErrorCode::kInvalidArgument), error.what());
+    throw make_open_error(error);
   }
 }
 

@@ -27,6 +27,9 @@ struct SubscriptionOptions {
 
 // Validates `options`, and sets `instance_id` and `agent_socket`.
 SubscriptionOptions complete_options(SubscriptionOptions options, const ClientConfig& config);
+// Returns `io_error` if `cause` is a lack of resources, and otherwise `invalid_argument`.
+ClientError make_open_error(const std::runtime_error& cause);
+// Throws make_open_error().
 ClientConfig read_client_config(const std::filesystem::path& config_file);
 std::vector<std::string> canonicalize_boot_addresses(const std::vector<std::string>& addresses);
 

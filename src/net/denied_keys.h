@@ -12,7 +12,9 @@ std::filesystem::path get_denied_keys_file(const std::filesystem::path& ca_file)
 // A missing file is an empty list. Throws std::runtime_error, with the line number, for a line that is not a hash.
 std::set<std::string> read_denied_keys(const std::filesystem::path& file);
 // The same, but if `file` does not load, it returns the list that this process last read from it, and sets `error`.
-// Throws only if there is none. Both are thread-safe.
-std::set<std::string> reload_denied_keys(const std::filesystem::path& file, std::string* error = nullptr);
+// It also sets `is_outdated` if `file` has changed and a lack of resources prevents the read.
+// Throws only if there is no such list. Both are thread-safe.
+std::set<std::string> reload_denied_keys(const std::filesystem::path& file, std::string* error = nullptr,
+                                         bool* is_outdated = nullptr);
 
 }  // namespace clustermap::net

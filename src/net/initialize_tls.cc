@@ -1,5 +1,7 @@
 #include "net/initialize_tls.h"
 
+#include <openssl/decoder.h>
+#include <openssl/kdf.h>
 #include <openssl/rand.h>
 #include <openssl/ssl.h>
 
@@ -16,6 +18,10 @@ void initialize_tls() {
   std::call_once(initialization, [] {
     SSL_CTX_free(check_allocation(SSL_CTX_new(TLS_method())));
     RAND_status();
+    // The first fetch of an operation's algorithm registers all of that operation. SSL_CTX_new() omits these three.
+    EVP_KDF_free(check_allocation(EVP_KDF_fetch(nullptr, "HKDF", nullptr)));
+    EVP_MAC_free(check_allocation(EVP_MAC_fetch(nullptr, "HMAC", nullptr)));
+    OSSL_DECODER_free(check_allocation(OSSL_DECODER_fetch(nullptr, "EC", nullptr)));
   });
 }
 

@@ -63,8 +63,10 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
   if (mode != TlsContext::Mode::kServer) {
     SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | (verifies_peer ? SSL_VERIFY_FAIL_IF_NO_PEER_CERT : 0), nullptr);
   }
-  SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256");
-  SSL_CTX_set_cipher_list(handle, "ECDHE+AESGCM");
+  if (SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set_cipher_list(handle, "ECDHE+AESGCM") != 1) {
+    throw std::bad_alloc();
+  }
   // A host's default may prefer P-384, with which a handshake costs a relay 7 times as much; see
   // journal/reconnection.md.
   SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384:P-521");
@@ -152,7 +154,8 @@ void TlsContext::reload_files() {
   if (now < next_check_time_) return;
   next_check_time_ = now + kReloadCheckInterval;
   reload_error_.clear();
-  denied_keys_ = reload_denied_keys(get_denied_keys_file(files_.ca_file), &reload_error_);
+  is_deny_list_outdated_ = false;
+  denied_keys_ = reload_denied_keys(get_denied_keys_file(files_.ca_file), &reload_error_, &is_deny_list_outdated_);
   if (!reload_error_.empty() && is_logging_enabled) spdlog::warn("denied_keys_reload_failed error={}", reload_error_);
   try {
     if (std::string contents = read_contents(files_); contents != loaded_contents_) {
@@ -218,6 +221,12 @@ Status TlsContext::check_key(const PeerIdentity& peer, const RecordReader* recor
   return check_key_revocation(peer, records, denied_keys_);
 }
 
+Status TlsContext::check_deny_list() {
+  reload_files();
+  if (!is_deny_list_outdated_) return {};
+  return Error{ErrorCode::kIoError, "the local deny list has changed, but cannot be read: " + reload_error_};
+}
+
 Status check_revocations(const PeerIdentity& peer, const RecordReader* records,
                          const std::set<std::string>& denied_keys) {
   if (!peer.name.empty() && has_revocation(records, peer.name)) return make_removal_error(peer);
@@ -229,6 +238,8 @@ Error make_removal_error(const PeerIdentity& peer) {
 }
 
 // SSL_set1_host recognizes an IP address.
-void require_peer_host(SSL* session, const std::string& host) { SSL_set1_host(session, host.c_str()); }
+void require_peer_host(SSL* session, const std::string& host) {
+  if (SSL_set1_host(session, host.c_str()) != 1) throw std::bad_alloc();
+}
 
 }  // namespace clustermap::net

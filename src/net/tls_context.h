@@ -43,6 +43,8 @@ class TlsContext {
   Status check_peer(const PeerIdentity& peer, const RecordReader* records);
   // As check_peer(), without the name.
   Status check_key(const PeerIdentity& peer, const RecordReader* records);
+  // Returns `io_error` while the local deny list has a change that a lack of resources keeps this process from reading.
+  Status check_deny_list();
   // Of the certificate that a new connection presents.
   const PeerIdentity& get_own_identity();
   // Why a file does not load, so that its previous contents are still in use; otherwise empty.
@@ -63,6 +65,7 @@ class TlsContext {
   std::shared_ptr<SSL_CTX> context_;
   PeerIdentity own_identity_;
   std::set<std::string> denied_keys_;
+  bool is_deny_list_outdated_ = false;
   std::string reload_error_;
   Clock::time_point next_check_time_;
 };
@@ -73,6 +76,7 @@ Status check_revocations(const PeerIdentity& peer, const RecordReader* records,
 Error make_removal_error(const PeerIdentity& peer);
 
 // Makes the handshake of `session` fail unless the peer's certificate is for `host`, a DNS name or an IP address.
+// Throws std::bad_alloc.
 void require_peer_host(SSL* session, const std::string& host);
 
 }  // namespace clustermap::net

@@ -65,7 +65,11 @@ BIO* create_bio() {
 }
 
 int get_handshake_index() {
-  static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+  static const int index = [] {
+    const int created_index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+    if (created_index < 0) throw std::bad_alloc();
+    return created_index;
+  }();
   return index;
 }
 
@@ -107,14 +111,13 @@ TlsSocket::TlsSocket(SSL_CTX* context, int descriptor)
     : descriptor_(descriptor), process_id_(getpid()), handshake_(std::make_unique<Handshake>()) {
   const os::ForkBlocker fork_blocker;
   SSL_CTX_set_keylog_callback(context, capture_secret);
-  SSL* session = SSL_new(context);
+  SSL* session = check_allocation(SSL_new(context));
   handshake_->session.reset(session);
-  BIO* bio = create_bio();
-  if (session == nullptr || bio == nullptr) throw std::bad_alloc();
+  BIO* bio = check_allocation(create_bio());
   SSL_set_bio(session, bio, bio);
   SSL_set_min_proto_version(session, TLS1_3_VERSION);
   SSL_set_mode(session, SSL_MODE_RELEASE_BUFFERS);
-  SSL_set_ex_data(session, get_handshake_index(), handshake_.get());
+  if (SSL_set_ex_data(session, get_handshake_index(), handshake_.get()) != 1) throw std::bad_alloc();
   // A ticket would use a sequence number that the record layer uses again.
   SSL_set_num_tickets(session, 0);
   SSL_set_accept_state(session);
@@ -134,17 +137,16 @@ TlsSocket::~TlsSocket() {
   if (records_ && getpid() == process_id_) {
     try {
       records_->encrypt_closing_alert(unsent_);
-      ::send(descriptor_, unsent_.data(), unsent_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+      ::send(descriptor_.get(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): without memory, the alert is omitted.
     }
   }
-  ::close(descriptor_);
 }
 
 Status TlsSocket::read_available(std::string& plaintext) {
   if (deferred_read_error_) return *deferred_read_error_;
   std::array<char, 64 << 10> buffer;
-  const ssize_t size = ::recv(descriptor_, buffer.data(), buffer.size(), 0);
+  const ssize_t size = ::recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
   if (size == 0) return Error{ErrorCode::kConnectionClosed, "the peer closed the connection"};
   if (size < 0) return is_transient(errno) ? Status() : make_socket_error();
   std::string_view ciphertext(buffer.data(), static_cast<size_t>(size));
@@ -155,7 +157,7 @@ Status TlsSocket::read_available(std::string& plaintext) {
   Status status = records_->decrypt_bytes(ciphertext, plaintext);
   if (status || plaintext.size() == previous_size) return status;
   deferred_read_error_ = std::make_unique<Error>(status.error());
-  ::shutdown(descriptor_, SHUT_RD);
+  ::shutdown(descriptor_.get(), SHUT_RD);
   return {};
 }
 
@@ -211,7 +213,7 @@ Status TlsSocket::advance_handshake(std::string_view& ciphertext) {
 
 Status TlsSocket::send_ciphertext(std::string_view ciphertext) {
   if (unsent_.empty() && !ciphertext.empty()) {
-    const ssize_t size = ::send(descriptor_, ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL);
+    const ssize_t size = ::send(descriptor_.get(), ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL);
     if (size < 0 && !is_transient(errno)) return make_socket_error();
     if (size > 0) ciphertext.remove_prefix(static_cast<size_t>(size));
   }

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "net/peer_identity.h"
 #include "net/tls_record_layer.h"
+#include "os/descriptors.h"
 
 namespace clustermap::net {
 
@@ -23,7 +24,7 @@ class TlsSocket {
  public:
   struct Handshake;
 
-  // The server side. Takes ownership of `descriptor`.
+  // The server side. Takes ownership of `descriptor`, also if it throws.
   TlsSocket(SSL_CTX* context, int descriptor);
   // The client side, whose connect() may be in progress. The first flush_output() starts the handshake, which fails
   // unless the peer's certificate is for `peer_host`.
@@ -32,7 +33,7 @@ class TlsSocket {
   // Sends close_notify or the alert for a TLS error, if the kernel accepts it at once, but not in a child of fork().
   ~TlsSocket();
 
-  int get_descriptor() const { return descriptor_; }
+  int get_descriptor() const { return descriptor_.get(); }
   bool is_established() const { return records_.has_value(); }
   // These three require is_established(). The first has the 32 bytes of RFC 9266, which only the two ends know.
   std::string_view get_channel_binding() const { return {channel_binding_.data(), channel_binding_.size()}; }
@@ -55,7 +56,7 @@ class TlsSocket {
   Status advance_handshake(std::string_view& ciphertext);
   Status send_ciphertext(std::string_view ciphertext);
 
-  int descriptor_;
+  UniqueDescriptor descriptor_;
   pid_t process_id_;
   std::unique_ptr<Error> deferred_read_error_;
   bool is_connecting_ = false;

@@ -4,9 +4,13 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <future>
+#include <optional>
 #include <system_error>
 
+#include "os/cancellation_blocker.h"
 #include "os/file_size_limit.h"
+#include "os/signal_blocker.h"
 
 namespace clustermap::os {
 
@@ -41,6 +45,23 @@ size_t File::check_result(ssize_t result, const char* action) const {
 }
 
 std::string read_file(const std::filesystem::path& path) { return File(path, O_RDONLY).read_all(); }
+
+std::string read_file_despite_descriptor_limit(const std::filesystem::path& path) try {
+  return read_file(path);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::too_many_files_open) throw;
+  const CancellationBlocker cancellation_blocker;
+  const SignalBlocker signal_blocker;
+  std::optional<std::string> contents = std::async(std::launch::async, [&path]() -> std::optional<std::string> {
+                                          // Only this thread's table changes, so the process keeps its descriptors and
+                                          // file locks.
+                                          if (close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0)
+                                            return std::nullopt;
+                                          return read_file(path);
+                                        }).get();
+  if (!contents) throw;
+  return *std::move(contents);
+}
 
 void sync_parent_directory(const std::filesystem::path& path) {
   File(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync_to_disk();

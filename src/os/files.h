@@ -32,6 +32,8 @@ class File {
 };
 
 std::string read_file(const std::filesystem::path& path);
+// The same, also if the process has no free descriptor: a thread with its own descriptor table then reads the file.
+std::string read_file_despite_descriptor_limit(const std::filesystem::path& path);
 // Makes the creation or renaming of `path` durable.
 void sync_parent_directory(const std::filesystem::path& path);
 // Replaces `path` atomically and durably.

@@ -12,6 +12,10 @@ target_link_libraries(global-client PRIVATE clustermap::client)
 add_executable(allocation-driver allocation_driver.cc)
 target_link_libraries(allocation-driver PRIVATE clustermap::client)
 
+add_executable(first-connection-driver first_connection_driver.cc)
+target_link_libraries(first-connection-driver PRIVATE clustermap::client)
+set_target_properties(first-connection-driver PROPERTIES ENABLE_EXPORTS ON)
+
 add_executable(exit-handler-client exit_handler_client.c)
 target_link_libraries(exit-handler-client PRIVATE clustermap::client)
 set_target_properties(exit-handler-client PROPERTIES LINKER_LANGUAGE CXX)

@@ -1,7 +1,8 @@
 // Usage: allocation-driver CONFIG_FILE KEY_FILE CACHE_DIRECTORY AGENT_SOCKET. A single-threaded subscriber on the C
 // interface. Each input line has two numbers: how many further calls of operator new succeed on the main thread, and on
 // the others. The response is the epoch of the last update. The line `fetch EPOCH` calls clustermap_fetch_past_map(),
-// and its response is `ok`, `pending` or `error`.
+// and its response is the name of the result. `fetch-and-fail EPOCH COUNT` does the same, and after COUNT further calls
+// on the main thread, operator new fails until clustermap_process_events() returns.
 #include <clustermap/clustermap.h>
 #include <poll.h>
 #include <unistd.h>
@@ -19,9 +20,8 @@ std::atomic<int64_t> other_allocation_budget = INT64_MAX;
 const char* fetch_past_map(clustermap_client* client, uint64_t epoch) {
   clustermap_map map;
   const clustermap_error error = clustermap_fetch_past_map(client, epoch, nullptr, &map);
-  if (error != CLUSTERMAP_OK) return error == CLUSTERMAP_PENDING ? "pending" : "error";
-  clustermap_release_map(&map);
-  return "ok";
+  if (error == CLUSTERMAP_OK) clustermap_release_map(&map);
+  return clustermap_get_error_name(error);
 }
 
 }  // namespace
@@ -53,16 +53,25 @@ int main(int argument_count, char** arguments) {
   pollfd descriptors[] = {{0, POLLIN, 0}, {clustermap_get_descriptor(client), POLLIN, 0}};
   std::string first_word(32, ' ');  // Reading into it allocates no memory.
   int64_t second_number = 0;
+  bool is_failure_transient = false;
   for (uint64_t epoch = 0;;) {
     poll(descriptors, 2, -1);
     clustermap_process_events(client);
+    if (is_failure_transient && main_allocation_budget < 0) main_allocation_budget = INT64_MAX;
     for (clustermap_map map; clustermap_take_update(client, &map) == CLUSTERMAP_OK; clustermap_release_map(&map)) {
       epoch = clustermap_get_epoch(&map);
     }
     if (descriptors[0].revents == 0) continue;
     if (!(std::cin >> first_word >> second_number)) break;
-    if (first_word == "fetch") {
+    if (first_word.starts_with("fetch")) {
+      // A fetch is not subject to the budget of an earlier `fetch-and-fail`.
+      const int64_t budget = is_failure_transient ? main_allocation_budget.exchange(INT64_MAX) : 0;
       std::cout << fetch_past_map(client, second_number) << '\n' << std::flush;
+      if (is_failure_transient) main_allocation_budget = budget;
+      if (first_word == "fetch-and-fail" && std::cin >> second_number) {
+        is_failure_transient = true;
+        main_allocation_budget = second_number;
+      }
       continue;
     }
     main_allocation_budget = std::stoll(first_word);

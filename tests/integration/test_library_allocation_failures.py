@@ -1,10 +1,11 @@
 """The library in a process that can allocate no memory, or start no thread."""
 
+import subprocess
 import time
 
 import pytest
 
-from harness import wait_until
+from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Host
 from harness.epochs import advance_epoch
 
@@ -54,6 +55,35 @@ def test_client_recovers_after_all_allocations_have_failed(host, start_driver, t
     for driver in drivers:
         wait_for_update(driver, epoch)
         driver.expect_clean_exit()
+
+
+@pytest.mark.parametrize(("allocator", "stride"), [("calloc", 1), ("new", 1), ("malloc", 20)])
+def test_first_connection_survives_failed_allocations(host, allocator, stride):
+    for agent_socket in ("", host.agent.socket_path):
+        arguments = (host.cluster.client_config_file, host.key_file, agent_socket, allocator, str(stride))
+        subprocess.run([BINARY_DIRECTORY / "first-connection-driver", *arguments], check=True)
+
+
+def test_past_map_request_is_answered_after_failed_allocations(host, start_driver):
+    """Each driver runs out of memory at another allocation for the pages of its request."""
+    old_epoch = advance_epoch(host.cluster)
+    epoch = advance_epoch(host.cluster)
+    drivers = [start_driver() for _ in range(32)]
+    for driver in drivers:
+        wait_for_update(driver, epoch)
+    for index, driver in enumerate(drivers):
+        assert driver.exchange_line(f"fetch-and-fail {old_epoch} {3 * index}") == "pending"
+    # The library would replace a lost request at its deadline, 30 s after its start.
+    deadline = time.monotonic() + 20
+    for driver in drivers:
+        timeout_s = max(1, deadline - time.monotonic())
+        wait_until(lambda: fetch_past_map(driver, old_epoch) == "ok", "the past map", timeout_s)
+
+
+def fetch_past_map(driver, epoch):
+    response = driver.exchange_line(f"fetch {epoch}")
+    assert response in ("ok", "pending", "io_error")
+    return response
 
 
 def test_past_map_query_is_repeated_after_all_allocations_have_failed(create_cluster, start_program):

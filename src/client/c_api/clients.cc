@@ -82,7 +82,7 @@ clustermap_error poll_past_map(clustermap_client* client, std::shared_ptr<cluste
     expected.deadline = request.deadline = now + kPastMapTimeout;
     current = std::make_shared<clustermap_client::PastMapRequest>(std::move(expected));
     request.on_result = [current](Result<ClusterMap> result) { current->result = std::move(result); };
-    client->subscription->request_past_map(std::move(request));
+    client->subscription->request_past_map(request);
   }
   if (!current->result) return CLUSTERMAP_PENDING;
   if (!*current->result) get_value_or_throw(*std::exchange(current, nullptr)->result);
