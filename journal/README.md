@@ -175,6 +175,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A forked child kept the cache's lock](forked-child-keeps-cache-lock.md)
 - [A forked child's new client deadlocked](forked-child-inherited-held-locks.md)
 - [A fresh map lacked a requested section](fresh-map-lacked-section.md)
+- [A full cache disk prevents the first start](full-cache-disk-prevents-start.md)
 - [A full disk disabled the quarantine](full-disk-disabled-the-quarantine.md)
 - [A full log pipe blocked every role](blocked-log-pipe.md)
 - [A guard refused safe commands after the controller skipped epochs](guard-refused-after-a-snapshot.md)
@@ -184,6 +185,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A hung canary stopped the feed, and health stayed `ok`](hung-role-was-not-restarted.md)
 - [A joining member keeps asking a source that refuses its snapshot](snapshot-source-with-a-gap.md)
 - [A killed library's successor had no cached map without the mark's copy](successor-lacked-mark-copy.md)
+- [A lack of memory during the first connection ended the application](first-connection-without-memory.md)
 - [A lagging member kept a source with a hung disk or a slow link](catch-up-kept-a-faulty-source.md)
 - [A lasting latency hid the age of notices](lasting-latency-hides-notice-age.md)
 - [A leader that could not commit was never replaced](leader-without-commit-progress.md)
@@ -246,6 +248,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A repeated token command called an invalid secret valid](repeated-token-command-printed-an-invalid-secret.md)
 - [A report of an earlier interval counted again](report-of-an-earlier-interval.md)
 - [A report that began while its sender was down never counted](void-failure-reports.md)
+- [A request for a past map was lost after a lack of memory](past-map-lost-without-memory.md)
 - [A restarted daemon inherited its predecessor's hang timer](restarted-daemon-inherited-hang-timer.md)
 - [A restarted majority waited for its lagging member's history](history-download-delayed-quorum.md)
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
@@ -305,6 +308,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A stalled disk exhausted a member's memory](stalled-disk-exhausted-memory.md)
 - [A stalled lookup of a request id could skip the archive](stalled-lookup-skipped-the-archive.md)
 - [A standalone relay forwarded a session whose proof it had not verified](relay-forwarded-unproved-session.md)
+- [A subscriber at its descriptor limit ignored the deny list](deny-list-needed-a-descriptor.md)
 - [A subscriber without the topology section ignored revocations](revocations-without-topology.md)
 - [A timeout in the leader's queue was answered `unknown`](batched-queue-timeout-was-unknown.md)
 - [A token lifted the fences of another pool's revoked client](pool-scope-ended-at-revocation.md)
@@ -378,6 +382,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Large objects blocked the example store's backfill](store-large-objects.md)
 - [Lowered weights evaded the 75% minimum](restored-weights-evaded-the-in-ratio.md)
 - [Members that together had every request id could not complete each other](archive-download-discarded-results.md)
+- [Names that the host resolves did not resolve](slow-name-server.md)
 - [No PG peered after a restore](restore-blocked-peering.md)
 - [No election succeeded while round trips exceeded the election timeout](no-election-over-long-round-trips.md)
 - [One cut link between followers failed their barriers](barrier-behind-cut-link.md)
@@ -392,6 +397,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [One start in 2^20 hid a loss of data](incarnation-block-boundary.md)
 - [Only the id range limited the number of learners](unlimited-learners.md)
 - [Past maps failed at once while one member was cut off](past-map-from-lagging-member.md)
+- [Paused subscribers detach the others from an agent with a low descriptor limit](paused-subscribers-exhaust-descriptors.md)
 - [Paused subscribers each keep a copy of the map](paused-subscribers-keep-maps.md)
 - [Python's `get_object_mapping` gave a wrong PG for a `str`](text-object-name-gave-a-wrong-pg.md)
 - [Reads of past epochs disconnected a rack's relay](history-reads-disconnected-a-rack-relay.md)
@@ -463,6 +469,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Where the documents promised less than the brief, or contradicted each other](promise-discrepancies.md)
 - [With the token in a pipe, `--wait` failed after applying a fence](token-pipe-was-read-twice.md)
 - [Without reports, commands went below min_size](min-size-without-reports.md)
+- [Wrong errors at resource limits, and an empty key file](wrong-errors-at-resource-limits.md)
 - [`--prefer-cache` revived withdrawn keys after several restores](preferred-cache-revived-keys-in-restore-chains.md)
 - [`--ttl 6M` meant six minutes](duration-in-months.md)
 - [`DaemonPgs` missed an interval within a gap](daemon-pgs-after-gap.md)
