@@ -412,3 +412,34 @@ def test_history_does_not_attribute_a_deletion_to_a_later_command_without_effect
     apply_alone(ctl, "host move host89 rack89")
     row = ctl.get_json("history flag noin host:host89")["items"][0]
     assert row["log_index"] == log_index and "commands" not in row
+
+
+def test_batch_that_repeats_a_location_and_changes_no_daemon_permits_the_undo(ctl):
+    ctl.run_command("daemon create 90 --host host90 --rack rack0 --weight 1")
+    apply_alone(ctl, "flag set noin host:host90")
+    log_index = apply_alone(ctl, "flag unset noin host:host90")
+    commands = [
+        {"type": "daemon.update", "id": 90, "host": "host90"},
+        {"type": "attribute.set", "scope": "cluster", "key": "inventory", "value": "1"},
+    ]
+    apply_alone(ctl, "command submit -", input_text=json.dumps(commands))
+    ctl.run_command(f"undo {log_index} --yes")
+    assert "host:host90" in [item["scope"] for item in list_flags(ctl)]
+
+
+@pytest.mark.parametrize(
+    "daemon_id, command, later_command, exit_code",
+    [
+        (91, "host move host91 moved91", "host move host91 moved91", 4),
+        (92, "host move host92 moved92", "daemon update 92 --rack moved92", 4),
+        (93, "daemon update 93 --rack moved93", "host move host93 moved93", 4),
+        (94, "host move host94 moved94", "daemon update 94 --host host94", 0),
+    ],
+)
+def test_later_command_that_repeats_a_rack_prevents_the_undo(ctl, daemon_id, command, later_command, exit_code):
+    apply_alone(ctl, f"daemon create {daemon_id} --host host{daemon_id} --rack rack0 --weight 1")
+    log_index = apply_alone(ctl, command)
+    apply_alone(ctl, later_command)
+    ctl.run_command(f"undo {log_index} --yes", exit_code)
+    expected_rack = f"moved{daemon_id}" if exit_code else "rack0"
+    assert ctl.get_json(f"daemon show {daemon_id}")["item"]["rack"] == expected_rack

@@ -14,7 +14,7 @@ from clustermapctl.order_condition import OrderConflictError
 from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
 from clustermapctl.record_names import RECORD_KINDS, format_changed_name, format_record_name
 from clustermapctl.undo_plan import UndoPlan, list_renamed_targets, list_targets, parse_visible_commands, plan_undo
-from clustermapctl.undo_references import TopologyChanges, list_topology_references
+from clustermapctl.undo_references import TopologyChanges, list_repeated_moves, list_topology_references
 from clustermapctl.undo_result import check_restored_items, correct_fence_ttls
 
 _CREDENTIAL_TYPES = ("agent.add", "client.grant", "relay.add")
@@ -105,11 +105,12 @@ def _omit_unrelated_updates(later_commands: list[Any], commands: list[Any]) -> l
     ]
 
 
-def _check_no_later_command(client: Client, log_index: int, commands: list[Any]) -> int:
+def _check_no_later_command(client: Client, log_index: int, plan: UndoPlan) -> int:
     """Returns the last log index that it has checked.
 
     `if_version` misses a record that was created and deleted again, and a command that repeated the change.
     """
+    commands = plan.commands
     names = {name for name in list_targets(commands) if name not in RECORD_KINDS}
     # A later rename may turn one of these names into one of `names`, or the reverse.
     indexes_by_name: dict[str, int] = {}
@@ -122,6 +123,8 @@ def _check_no_later_command(client: Client, log_index: int, commands: list[Any])
             written_names = _list_written_names(client, result["epoch"])
             topology_changes.add_written_names(written_names)
         else:
+            if moved_names := list_repeated_moves(later_commands, plan.changes):
+                raise _make_conflict(log_index, moved_names)
             has_effect = result.get("has_published_writes", True)
             topology_changes.add_commands(later_commands, result["epoch"] if has_effect else None)
             if not has_effect:
@@ -208,7 +211,7 @@ def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]
     """
     client, options = invocation.client, invocation.options
     _check_pools_exist(plan.commands)
-    checked_index = _check_no_later_command(client, options.log_index, plan.commands)
+    checked_index = _check_no_later_command(client, options.log_index, plan)
     for command in plan.commands:
         if command["type"] in _CREDENTIAL_TYPES and command.get("if_version") == 0:
             command["if_not_removed_after"] = checked_index

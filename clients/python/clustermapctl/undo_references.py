@@ -4,7 +4,7 @@ from typing import Any
 
 from clustermap import Client
 from clustermapctl import epochs
-from clustermapctl.record_names import format_record_name
+from clustermapctl.record_names import format_changed_name, format_record_name
 
 _SCOPED_WRITE_TYPES = ("attribute.set", "flag.set", "maintenance.enter")
 
@@ -17,11 +17,28 @@ def list_topology_references(commands: list[Any]) -> list[str]:
     return sorted(scope for scope in scopes if scope.startswith(("daemon:", "host:", "rack:")))
 
 
+def list_repeated_moves(later_commands: list[Any], changes: list[Any]) -> set[str]:
+    """Returns the names of the daemons whose rack is among `changes`, and is also set by one of `later_commands`."""
+    rack_commands = [command for command in later_commands if "rack" in command]
+    hosts = {command["host"] for command in rack_commands if command["type"] == "host.move"}
+    names = {format_record_name("daemon", command) for command in rack_commands if command["type"] == "daemon.update"}
+    if not (hosts or names):
+        return set()
+    return {
+        name
+        for change in changes
+        if change["kind"] == "daemon" and change["item"] and change["previous_item"]
+        if change["item"]["rack"] != change["previous_item"]["rack"]
+        if (name := format_changed_name(change)) in names or change["item"]["host"] in hosts
+    }
+
+
 def _has_relocation(client: Client, epoch: int, daemon: Any, field_names: tuple[str, ...]) -> bool:
     """True if `daemon` may have had other values of `field_names` before `epoch`."""
     return any(
         (change.get("previous_item") or {}).get(name) != daemon[name]
-        for change in epochs.read_epochs(client, epoch, epoch, kind="daemon")[0]["changes"]
+        for entry in epochs.read_epochs(client, epoch, epoch, kind="daemon")
+        for change in entry["changes"]
         if change["kind"] == "daemon" and (change["item"] or {}).get("id") == daemon["id"]
         for name in field_names
     )
