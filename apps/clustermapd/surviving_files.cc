@@ -78,24 +78,34 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
   bool is_unrelated = has_unrelated_store;
   bool has_installed_command = false;
   for (const replica::RecordedTokens& tokens : replica::read_recorded_tokens(directory)) {
-    is_unrelated = !try_add_token_file(directory, tokens, stores) || has_unrelated_store;
+    const bool is_file_related = try_add_token_file(directory, tokens, stores);
+    is_unrelated = !is_file_related || has_unrelated_store;
     has_installed_command = tokens.command_index != 0;
+    if (is_file_related && has_source_applied(tokens.records, tokens.command_index)) continue;
+    tokens.revocations.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
+      add_revocation(key, value, !is_file_related);
+      return true;
+    });
   }
   if (has_installed_command && !is_unrelated && stores.empty() && fs::exists(directory / "config.toml")) {
     const NodeConfig config = load_node_config(directory / "config.toml");
     if (const auto member = config.members.find(config.member_id); member != config.members.end())
       directory_members_.insert(*member);
   }
-  // The names of members and relays are those of another cluster, but a denied key is denied everywhere.
   const pb::WriteSet revocations = replica::read_recorded_revocations(directory);
   const bool has_earlier_store = !stores.empty() && stores.front().path.filename() == "store" &&
                                  stores.front().damage.empty() && precedes_source(stores.front());
   for (const pb::Write& write : revocations.writes()) {
     // The file has no index, but the value has the time of the revocation.
     if (has_earlier_store && stores.front().records.find_record(write.key()) == write.value()) continue;
-    if (!is_unrelated || is_key_sha256(write.key().substr(kRevocationPrefix.size()))) *revocations_.Add() = write;
+    add_revocation(write.key(), write.value(), is_unrelated);
   }
   add_survivor_copies(get_survivor_directory(directory));
+}
+
+// The names of members and relays are those of another cluster, but a denied key is denied everywhere.
+void SurvivingFiles::add_revocation(std::string_view key, std::string_view value, bool is_unrelated) {
+  if (!is_unrelated || is_key_sha256(key.substr(kRevocationPrefix.size()))) add_write(revocations_, key, value);
 }
 
 void SurvivingFiles::add_survivor_copies(const fs::path& survivor_directory) {
@@ -179,7 +189,7 @@ bool SurvivingFiles::has_foreign_token(const RecordSet& records) const {
 
 bool SurvivingFiles::try_add_token_file(const fs::path& directory, const replica::RecordedTokens& tokens,
                                         std::span<const StoreSummary> stores) {
-  const auto& [command_index, records] = tokens;
+  const auto& [command_index, records, revocations] = tokens;
   // Without a bootstrap id, only the store beside the file can tell. A member replaces a file with a lower index.
   const auto may_have_written_file = [&, command_index = command_index](const StoreSummary& store) {
     return !is_related(store) && store.counters.command_index >= command_index &&
@@ -260,10 +270,12 @@ bool SurvivingFiles::is_related(const StoreSummary& store) const {
           store.first_chain_hash == source_.first_chain_hash);
 }
 
+bool SurvivingFiles::has_source_applied(const RecordSet& records, CommandIndex command_index) const {
+  return command_index <= std::min<uint64_t>(find_divergence_index(records, source_.records), source_.chosen_index);
+}
+
 bool SurvivingFiles::precedes_source(const StoreSummary& store) const {
-  const uint64_t divergence_index = find_divergence_index(store.records, source_.records);
-  return &store != &source_ && is_related(store) &&
-         store.counters.command_index <= std::min<uint64_t>(divergence_index, source_.chosen_index);
+  return &store != &source_ && is_related(store) && has_source_applied(store.records, store.counters.command_index);
 }
 
 std::vector<const StoreSummary*> SurvivingFiles::list_related_stores() const {

@@ -46,6 +46,7 @@ class SurvivingFiles {
   // `recorded_epoch` is the last one that the member's current store has held, and `synced_epoch` is 0 or the last that
   // it has synced.
   void add_stores(const std::filesystem::path& data_directory, uint64_t recorded_epoch, uint64_t synced_epoch);
+  void add_revocation(std::string_view key, std::string_view value, bool is_unrelated);
   void add_survivor_copies(const std::filesystem::path& survivor_directory);
   // Includes `store_copies_`. The greatest log position is first.
   std::vector<const replica::StoreSummary*> list_related_stores() const;
@@ -59,6 +60,8 @@ class SurvivingFiles {
   // Whether `records` have a token that the source would have too, if both were of one history.
   bool has_foreign_token(const RecordSet& records) const;
   bool has_source_bootstrap_id(const RecordSet& records) const;
+  // Whether the source has every command up to `command_index` of the history of `records`, which are related.
+  bool has_source_applied(const RecordSet& records, CommandIndex command_index) const;
 
   const replica::MemberRestore& restore_;
   const replica::StoreSummary& source_;

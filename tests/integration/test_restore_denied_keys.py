@@ -1,9 +1,11 @@
 """A restore and the deny list of certificate keys."""
 
 import shutil
+import uuid
 
 from harness import wait_until
-from test_restore import list_items, run_backup_command, save_backup, write_cache
+from harness.tokens import create_token
+from test_restore import list_items, restore_cluster, run_backup_command, save_backup, write_cache
 from test_restore_histories import copy_member, erase_machine, restore_member
 from test_revocation import deny_key
 
@@ -12,6 +14,23 @@ KEY_HASHES = [digit * 64 for digit in "abc"]
 
 def deny_key_hash(member, key_hash):
     assert member.send_request("POST", "/v1/revocations", {"key_sha256": key_hash}).status == 200
+
+
+def list_subjects(cluster):
+    return [item["subject"] for item in list_items(cluster, "revocations")]
+
+
+def wait_for_recorded_denials(cluster, key_hashes):
+    """Waits until both files of every member are current, with the denials of exactly `key_hashes`."""
+    token_name = f"marker-{uuid.uuid4().hex}"
+    create_token(cluster, token_name, "reader")
+
+    def has_current_files(member):
+        files = [member.directory / name for name in ("revocations.bin", "tokens.bin")]
+        denials, tokens = (file.read_bytes() if file.exists() else b"" for file in files)
+        return token_name.encode() in tokens and [item for item in KEY_HASHES if item.encode() in denials] == key_hashes
+
+    wait_until(lambda: all(map(has_current_files, cluster.members)), "the recorded denials")
 
 
 def test_earlier_files_revive_no_denial_that_the_source_has_lifted(create_cluster, tmp_path):
@@ -48,6 +67,50 @@ def test_repeated_restore_revives_no_denial_that_the_source_has_lifted(create_cl
         restore_member(cluster, "--file", backup_file)
     cluster.start()
     assert list_items(cluster, "revocations") == []
+
+
+def test_repeated_restore_keeps_the_revocations_of_a_missed_directory(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    member, *other_members = cluster.members
+    lifted_hash, later_lifted_hash, kept_hash = KEY_HASHES
+    cluster.apply_command({"type": "relay.add", "name": "edge", "address": "127.0.0.1:1"})
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    cluster.apply_command({"type": "relay.remove", "name": "edge"})
+    for key_hash in KEY_HASHES:
+        deny_key_hash(member, key_hash)
+    assert member.send_request("DELETE", f"/v1/revocations/{lifted_hash}").status == 200
+    wait_for_recorded_denials(cluster, [later_lifted_hash, kept_hash])
+    erase_machine(member)
+    restore_cluster(cluster, "--file", backup_file)
+    wait_for_recorded_denials(cluster, [])
+
+    options = ["--member-dir", *(other.directory for other in other_members)]
+    restore_cluster(cluster, "--file", backup_file, *options)
+    assert list_subjects(cluster) == [later_lifted_hash, kept_hash, "relay-edge"]
+    assert list_items(cluster, "relays") == []
+
+    wait_for_recorded_denials(cluster, [later_lifted_hash, kept_hash])
+    assert member.send_request("DELETE", f"/v1/revocations/{later_lifted_hash}").status == 200
+    wait_for_recorded_denials(cluster, [kept_hash])
+    restore_cluster(cluster, "--file", save_backup(cluster, tmp_path / "second-backup"), *options)
+    assert list_subjects(cluster) == [kept_hash, "relay-edge"]
+
+
+def test_second_restore_revives_no_denial_whose_lifting_the_member_has_missed(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    deny_key_hash(member, KEY_HASHES[0])
+    earlier_directory = copy_member(member, tmp_path / "earlier")
+    cluster.start()
+    assert member.send_request("DELETE", f"/v1/revocations/{KEY_HASHES[0]}").status == 200
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    erase_machine(member)
+    shutil.copytree(earlier_directory, member.directory, dirs_exist_ok=True)
+    restore_member(cluster, "--file", backup_file)
+    cluster.start()
+    deny_key_hash(member, KEY_HASHES[1])
+    restore_cluster(cluster, "--file", backup_file)
+    assert list_subjects(cluster) == [KEY_HASHES[1]]
 
 
 def test_restore_stops_if_the_key_of_its_member_is_denied(create_cluster, tmp_path):

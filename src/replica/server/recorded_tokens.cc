@@ -1,5 +1,6 @@
 #include "replica/server/recorded_tokens.h"
 
+#include "base/revocation.h"
 #include "base/system_keys.h"
 #include "os/files.h"
 #include "records/sha256.h"
@@ -29,10 +30,12 @@ bool parse_body(const std::string& body, std::vector<RecordedTokens>& histories)
     if (bodies[index].size() < store::kNumberBytes ||
         !write_set.ParseFromString(bodies[index].substr(store::kNumberBytes)))
       return false;
-    RecordedTokens tokens{store::decode_number(bodies[index]), {}};
+    RecordedTokens tokens{store::decode_number(bodies[index]), {}, {}};
     for (const pb::Write& write : write_set.writes()) {
       if (write.key() == kOtherHistoryKey) {
         bodies.push_back(write.value());
+      } else if (write.key().starts_with(kRevocationPrefix)) {
+        tokens.revocations.put_record(write.key(), write.value());
       } else {
         tokens.records.put_record(write.key(), write.value());
       }
@@ -64,6 +67,19 @@ std::string encode_tokens(const RecordSet& records) {
                                   kRestoreSourceKeyPrefix, kTokenKeyPrefix});
 }
 
+// Returns those of another history's `revocations` that `records` lack. The current history decides on the others, so
+// that no later restore revives one that it lifts. A relay may be removed repeatedly, so its versions must be equal.
+std::string encode_missing_revocations(const RecordSet& revocations, const RecordSet& records) {
+  pb::WriteSet write_set;
+  revocations.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
+    const auto current_value = records.find_record(key);
+    if (!current_value || (current_value != value && !is_key_sha256(key.substr(kRevocationPrefix.size()))))
+      add_write(*write_set.mutable_writes(), key, value);
+    return true;
+  });
+  return write_set.SerializeAsString();
+}
+
 }  // namespace
 
 void record_tokens(const std::filesystem::path& member_directory, const RecordSet& records, CommandIndex command_index,
@@ -71,15 +87,17 @@ void record_tokens(const std::filesystem::path& member_directory, const RecordSe
   const std::filesystem::path file = member_directory / kFileName;
   std::vector<RecordedTokens> histories;
   parse_body(read_body(file).value_or(""), histories);
-  const std::string tokens = encode_tokens(records);
+  const std::string tokens = encode_tokens(records) + encode_records(records, {kRevocationPrefix});
   pb::WriteSet other_histories;
   for (const RecordedTokens& previous : histories) {
     const std::string previous_tokens = encode_tokens(previous.records);
     if (encode_history_identity(previous.records) != encode_history_identity(records)) {
       add_write(*other_histories.mutable_writes(), kOtherHistoryKey,
-                store::encode_number(previous.command_index) + previous_tokens);
+                store::encode_number(previous.command_index) + previous_tokens +
+                    encode_missing_revocations(previous.revocations, records));
     } else if (previous.command_index > command_index ||
-               (previous.command_index >= change_index && previous_tokens == tokens)) {
+               (previous.command_index >= change_index &&
+                previous_tokens + encode_records(previous.revocations, {kRevocationPrefix}) == tokens)) {
       return;
     }
   }
