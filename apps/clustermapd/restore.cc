@@ -493,7 +493,7 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   if (!options.accepts_failing_record) plan.check_records();
   // The member's files change from here on, so the operator must get the result and its warnings.
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
-  restore.finish_restore(std::move(history), plan.get_members());
+  restore.finish_restore(std::move(history), plan.get_members(), files.get_stores());
   try {
     files.copy_survivors(config.file.parent_path());
   } catch (const std::system_error& error) {

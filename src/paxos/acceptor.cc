@@ -64,14 +64,17 @@ const pb::ProgressMark* Acceptor::find_replaced_mark(MemberId member_id) const {
   return paxos::find_replaced_mark(state_.replaced_marks(), get_mark(member_id));
 }
 
-bool Acceptor::contradicts_chosen_entry(const pb::PaxosPosition& position) const {
-  return position.index() <= get_commit_index() && log_.contradicts(position);
+bool Acceptor::contradicts_chosen_entry(const pb::PaxosMessage& message) const {
+  const pb::PaxosPosition& position = message.commit_position();
+  return log_.has_other_origin(position, message.restore_hash()) ||
+         (position.index() <= get_commit_index() && log_.contradicts(position));
 }
 
 void Acceptor::fill_header(pb::PaxosMessage& message) const {
   message.set_promised_ballot(get_promised_ballot());
   *message.mutable_last_position() = log_.get_last_position();
   *message.mutable_commit_position() = log_.get_position(get_commit_index());
+  message.set_restore_hash(log_.get_restore_hash());
   message.set_lost_data(has_lost_data());
   fill_marks(message);
 }

@@ -41,8 +41,8 @@ class Acceptor {
   const pb::ProgressMark& get_mark(MemberId member_id) const;
   // Null if none is known.
   const pb::ProgressMark* find_replaced_mark(MemberId member_id) const;
-  // Whether another entry than the one at `position` is known to be chosen.
-  bool contradicts_chosen_entry(const pb::PaxosPosition& position) const;
+  // Whether the sender of `message` is known to have other chosen entries than this member.
+  bool contradicts_chosen_entry(const pb::PaxosMessage& message) const;
 
   bool is_promise_durable() const { return durable_.ballot == get_promised_ballot(); }
   LogIndex get_durable_index() const { return durable_.last_index; }

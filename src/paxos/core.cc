@@ -36,7 +36,7 @@ void Core::handle_successor_notice(const pb::PaxosMessage& message) {
 }
 
 bool Core::check_history(MemberId sender_id, const pb::PaxosMessage& message) {
-  if (!message.has_conflict() && !context_.acceptor.contradicts_chosen_entry(message.commit_position())) return true;
+  if (!message.has_conflict() && !context_.acceptor.contradicts_chosen_entry(message)) return true;
   context_.peers[sender_id] = {.has_conflicting_history = true};
   context_.failure_detector.record_disconnection(sender_id);
   if (may_discard_log() && message.commit_position().ballot() > context_.get_log().get_last_position().ballot())

@@ -71,6 +71,18 @@ bool Log::contradicts(const pb::PaxosPosition& position) const {
   return start != starts.rend() && start->ballot() != position.ballot();
 }
 
+uint64_t Log::get_restore_hash() const {
+  const auto& starts = checkpoint_.ballot_starts();
+  return !starts.empty() && starts[0].index() == 1 && get_proposer_id(starts[0].ballot()) == 0 ? starts[0].hash() : 0;
+}
+
+bool Log::has_other_origin(const pb::PaxosPosition& position, uint64_t restore_hash) const {
+  if (get_restore_hash() == 0 || position.index() == 0) return false;
+  // Ballots never decrease along a log. This covers a bootstrap's history, and senders of release 0.4.
+  if (position.ballot() < checkpoint_.ballot_starts(0).ballot()) return true;
+  return restore_hash != 0 && restore_hash != get_restore_hash();
+}
+
 size_t Log::get_end_offset(LogIndex index) const {
   return index <= get_base_index() ? base_offset_ : slots_.at(index - get_base_index() - 1).end_offset;
 }

@@ -75,8 +75,8 @@ void HistoryRewriter::update_removed_members(const NewHistory& history) {
 
 // The new log contradicts every position of the old one, so a member that still has its old store is detected.
 void HistoryRewriter::replace_log(const NewHistory& history) {
-  const auto time_ms = static_cast<uint64_t>(history.time_ms);
-  const paxos::Ballot ballot = time_ms / 1000 * (paxos::kMaxMemberId + 1);
+  const auto time_ms = static_cast<uint64_t>(std::max(history.time_ms, history.min_log_time_ms));
+  const paxos::Ballot ballot = time_ms / kMsPerBallotRound * (paxos::kMaxMemberId + 1);
   paxos::Write write{.truncate_from = old_log_.checkpoint.position().index() + 1};
   write.state.set_promised_ballot(ballot);
   write.state.set_restored_index(store_.get_state().applied_index());
@@ -93,7 +93,7 @@ void HistoryRewriter::replace_log(const NewHistory& history) {
   pb::PaxosPosition& first = *checkpoint.add_ballot_starts();
   first.set_index(1);
   first.set_ballot(ballot);
-  first.set_hash(time_ms);
+  first.set_hash(history.time_ms);
   *checkpoint.mutable_position() = first;
   checkpoint.mutable_position()->set_index(store_.get_state().applied_index());
   log_.write_state(write);

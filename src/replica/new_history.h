@@ -7,12 +7,16 @@
 
 namespace clustermap::replica {
 
+// A history's first ballot follows the clock at this rate, which bounds the average rate of elections.
+inline constexpr int64_t kMsPerBallotRound = 1000;
+
 struct NewHistory {
   MemberId member_id = 0;  // The member that holds the store.
   pb::PaxosConfiguration members;
   std::set<MemberId> former_member_ids{};  // Those that are not in `members` count as removed.
   store::HistoryCounters counters;         // Of the first epoch and command; above those of the store.
   int64_t time_ms = 0;
+  int64_t min_log_time_ms = 0;        // The first ballot and incarnations derive from this, if it exceeds `time_ms`.
   uint64_t recorded_incarnation = 0;  // The highest that is known of earlier histories.
   pb::WriteSet writes{};
   std::string description{};  // JSON for the audit trail.

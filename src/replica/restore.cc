@@ -26,8 +26,26 @@ constexpr int64_t kPoolIdMargin = store::kMaxUnsyncedCounters.pool_id;
 constexpr int64_t kMinElapsedMs = store::kMaxUnsyncedCounters.epoch / kMaxEpochsPerMs;
 static_assert(kMinElapsedMs * kMaxCommandsPerMs >= store::kMaxUnsyncedCounters.command_index);
 
+// Covers the elections of a history of which only an epoch is known.
+constexpr int64_t kMaxElectionMarginMs = 1000 * kMsPerBallotRound;
+
 int64_t compute_clock_pool_id(int64_t time_ms) {
   return std::min((time_ms - kPoolIdOriginMs) / kMsPerPoolId, kMaxClockPoolId);
+}
+
+// An epoch that is ahead of the clock shows an earlier restore with a later clock. Returns a time above that history's
+// ballots and incarnations. The margin is at most the epoch's lead, because a later restore may see no trace of this
+// one.
+int64_t compute_epoch_log_time_ms(uint64_t epoch, int64_t now_ms) {
+  if (epoch / kMaxEpochsPerMs >= kMaxClockTimeMs) return 0;
+  const auto epoch_time_ms = static_cast<int64_t>(epoch / kMaxEpochsPerMs);
+  return epoch_time_ms + std::min(epoch_time_ms - now_ms, kMaxElectionMarginMs);
+}
+
+// Returns a time above the ballots and incarnations that the history of `store` can have used until `now_ms`.
+int64_t compute_store_log_time_ms(const StoreSummary& store, int64_t now_ms) {
+  const auto round = static_cast<int64_t>(store.last_position.first / (paxos::kMaxMemberId + 1));
+  return (round + 1) * kMsPerBallotRound + std::max<int64_t>(now_ms - store.change_time_ms, 0);
 }
 
 }  // namespace
@@ -88,26 +106,27 @@ MemberRestore::MemberRestore(const NodeConfig& config, const fs::path& backup_fi
   fs::create_directories(directory_.get_path());
   resolve_replacement();
   fs::remove_all(staging_.path);
-  pb::PaxosConfiguration configuration;
+  paxos::StoredState log;
   int64_t source_time_ms = 0;
   if (backup_file.empty()) {
     const fs::path store_path = directory_.get_store_path();
     if (!fs::exists(store_path)) throw std::runtime_error(store_path.string() + " does not exist");
     source_time_ms = read_change_time_ms(store_path);
     store::copy_store(store_path, staging_.path);
-    configuration =
-        find_last_configuration(store::LogStore(database_.emplace(staging_.path).get_buffer()).load_state());
+    log = store::LogStore(database_.emplace(staging_.path).get_buffer()).load_state();
   } else {
-    std::tie(configuration, source_time_ms) = import_backup(backup_file);
+    std::tie(log.checkpoint, source_time_ms) = import_backup(backup_file);
   }
   rewriter_.emplace(database_->get_buffer());
   if (get_source().get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
-  summary_ = summarize_store(get_source(), configuration);
+  summary_ = summarize_store(get_source(), find_last_configuration(log));
+  summary_.last_position.first =
+      log.entries.empty() ? log.checkpoint.position().ballot() : log.entries.back()->ballot();
   summary_.chosen_index = rewriter_->get_chosen_index();
   summary_.change_time_ms = source_time_ms;
 }
 
-std::pair<pb::PaxosConfiguration, int64_t> MemberRestore::import_backup(const fs::path& backup_file) {
+std::pair<pb::PaxosCheckpoint, int64_t> MemberRestore::import_backup(const fs::path& backup_file) {
   const BackupSummary summary = inspect_backup(backup_file);
   if (summary.cluster_id != config_.cluster_id) {
     throw std::runtime_error(fmt::format("{} is a backup of cluster {}, and {} has the cluster_id {}",
@@ -129,7 +148,7 @@ std::pair<pb::PaxosConfiguration, int64_t> MemberRestore::import_backup(const fs
   store.install_snapshot(std::move(contents.transfer.snapshot));
   store.write_state();
   buffer.submit_batch();
-  return {contents.transfer.checkpoint.configuration(), summary.created_ms};
+  return {contents.transfer.checkpoint, summary.created_ms};
 }
 
 StoreSummary MemberRestore::read_surviving_store(const fs::path& path, const StoreVisitor& visitor) const {
@@ -139,7 +158,8 @@ StoreSummary MemberRestore::read_surviving_store(const fs::path& path, const Sto
   return summary;
 }
 
-void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, net::Endpoint>& members) {
+void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, net::Endpoint>& members,
+                                   std::span<const StoreSummary> surviving_stores) {
   NodeConfig founder_config = config_;
   founder_config.members = members;
   founder_config.joins_cluster = false;
@@ -148,6 +168,10 @@ void MemberRestore::finish_restore(NewHistory history, const std::map<MemberId, 
   if (const std::string mark = directory_.read_recorded_mark(); !mark.empty()) {
     history.recorded_incarnation = store::decode_number(mark);
   }
+  history.min_log_time_ms = std::max(compute_epoch_log_time_ms(history.counters.epoch, history.time_ms),
+                                     compute_store_log_time_ms(summary_, history.time_ms));
+  for (const StoreSummary& store : surviving_stores)
+    history.min_log_time_ms = std::max(history.min_log_time_ms, compute_store_log_time_ms(store, history.time_ms));
   rewriter_->start_history(history);
   const std::string first_mark = store::read_progress_mark(database_->get_buffer().get_database());
   rewriter_.reset();

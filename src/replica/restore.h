@@ -41,8 +41,10 @@ class MemberRestore {
   // True for the entries of a data directory that a restore creates only for itself.
   static bool is_scratch_name(std::string_view name) { return name == kStagingName || name == kSalvageName; }
 
-  // Fills in `history.members` from `members`. The previous store is kept in the data directory.
-  void finish_restore(NewHistory history, const std::map<MemberId, net::Endpoint>& members);
+  // Fills in `history.members` from `members`, and starts the log above the ballots of the source and of
+  // `surviving_stores`. The previous store is kept in the data directory.
+  void finish_restore(NewHistory history, const std::map<MemberId, net::Endpoint>& members,
+                      std::span<const StoreSummary> surviving_stores);
 
  private:
   static constexpr std::string_view kStagingName = "restoring";
@@ -53,8 +55,8 @@ class MemberRestore {
   // If the previous store has kReplacedName, archives it, or moves it back if no store has replaced it.
   void resolve_replacement() const;
 
-  // Returns the backup's configuration and creation time.
-  std::pair<pb::PaxosConfiguration, int64_t> import_backup(const std::filesystem::path& backup_file);
+  // Returns the backup's checkpoint and creation time.
+  std::pair<pb::PaxosCheckpoint, int64_t> import_backup(const std::filesystem::path& backup_file);
 
   // Deletes the copy if the restore fails.
   struct StagingDirectory {

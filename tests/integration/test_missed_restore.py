@@ -10,6 +10,10 @@ import pytest
 from harness import wait_until
 from harness.replica_connection import create_daemons, list_daemon_ids, wait_for_warning
 from harness.slow_link import SlowLink
+from harness.upgrades import transfer_leadership
+from test_clock_skew import SHIFT_LIBRARY
+from test_restore import run_backup_command, save_backup
+from test_restore_histories import erase_machine
 
 
 def restore_without_last_member(create_cluster, retained_log_bytes, program="clustermapd"):
@@ -65,6 +69,44 @@ def test_empty_member_discards_the_log_of_the_old_history(create_cluster, restar
     check_restored_history(cluster)
     wait_for_warning(old, "history_diverged")
     assert not list(old.data_directory.glob("before-restore-*"))
+
+
+@pytest.mark.parametrize("cause", ["fast_clock", "slow_clock", "elections"])
+def test_restore_supersedes_a_history_whose_ballots_are_ahead_of_the_clock(create_cluster, monkeypatch, cause):
+    cluster = create_cluster(member_count=3)
+    empty, restored, old = cluster.members
+
+    def restore_with_clock(erased_members, shift_seconds, *options):
+        cluster.kill_nodes()
+        for member in erased_members:
+            erase_machine(member)
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(SHIFT_LIBRARY))
+            patch.setenv("CLOCK_SHIFT_SECONDS", str(shift_seconds))
+            run_backup_command(restored, "restore", *options)
+
+    create_daemons(cluster, [0])
+    backup_file = save_backup(cluster, cluster.directory / "first.backup")
+    restore_with_clock(cluster.members, 7200 if cause == "fast_clock" else 0, "--file", backup_file)
+    cluster.start()
+    if cause == "elections":
+        for member in cluster.members * 7:
+            transfer_leadership(member)
+    cluster.apply_command({"type": "flag.unset", "flag": "pause", "scope": "cluster"})
+    if cause != "slow_clock":
+        backup_file = save_backup(cluster, cluster.directory / "second.backup")
+    cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"}, request_id="abandoned-request")
+    last_epoch, _ = cluster.wait_for_convergence()
+    if cause == "slow_clock":
+        restore_with_clock([empty, restored], -7200, "--file", backup_file, "--min-epoch", last_epoch)
+    else:
+        restore_with_clock([empty, restored], 0, "--file", backup_file)
+    old.start()
+    empty.start()
+    wait_for_abandoned_command(empty)
+    restored.start()
+    check_restored_history(cluster)
+    wait_for_warning(old, "history_diverged")
 
 
 def check_partial_snapshot_is_discarded(cluster, stops_sender, bytes_per_second=60_000):
