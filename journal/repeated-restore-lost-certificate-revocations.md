@@ -19,6 +19,8 @@ revocation leaves the earlier sections once the current history has it, so that 
 **Limits.** A member of 0.4 writes no revocations to `tokens.bin`. If it never had a quorum with a later release in the lost
 history, the first restored cluster still replaces its only copy. A member that was down from before a restored history took over a
 denial until after it lifted that denial keeps it, and a later restore with its directory denies the key again.
+Each has an expected failure: `test_repeated_restore_keeps_a_denial_that_release_0_4_has_recorded` and
+`test_restore_revives_no_denial_that_a_restored_history_has_lifted`.
 
 **Tests.** `test_repeated_restore_keeps_the_revocations_of_a_missed_directory` and
 `test_second_restore_revives_no_denial_whose_lifting_the_member_has_missed` in `tests/integration/test_restore_denied_keys.py`.

@@ -22,6 +22,9 @@ from test_guard_upgrade import OLD_PROGRAM
 from test_import_resumption import UNSAFE_COMMAND, list_values, make_attributes, overwrite_attributes, write_commands
 from test_missed_restore import check_partial_snapshot_is_discarded, restore_without_last_member
 from test_repair import create_host_daemon, delete_record, list_host_daemon_ids
+from test_restore import run_backup_command, save_backup
+from test_restore_denied_keys import KEY_HASHES, deny_key_hash, list_subjects, wait_for_recorded_denials
+from test_restore_histories import erase_machine, restore_member
 from test_restore_restrictions import block_token_file
 from test_restricted_authority import AGENT_PUBLIC_KEY, connect_as_agent, enroll_agent, is_daemon_up, make_session
 from test_snapshot_transfer import send_batch, start_behind_links
@@ -472,3 +475,25 @@ def test_empty_member_continues_its_download_from_another_sender(create_cluster,
             member.start()
         cluster.wait_for_leader()
     check_promise("history_superseded" not in receiver.log_file.read_text(), "the download started again")
+
+
+@mark_known_issue("release 0.4 writes no revocation to tokens.bin")
+def test_repeated_restore_keeps_a_denial_that_release_0_4_has_recorded(create_cluster, tmp_path):
+    cluster = create_cluster(OLD_PROGRAM, member_count=1)
+    (member,) = cluster.members
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    deny_key_hash(member, KEY_HASHES[0])
+    wait_for_recorded_denials(cluster, KEY_HASHES[:1])
+    member.kill()
+    files = {name: (member.directory / name).read_bytes() for name in ("tokens.bin", "revocations.bin")}
+    erase_machine(member)
+    member.program = "clustermapd"
+    run_backup_command(member, "restore", "--file", backup_file)
+    # These are the files of a member whose directory the first restore has missed.
+    for name, contents in files.items():
+        (member.directory / name).write_bytes(contents)
+    cluster.start()
+    wait_for_recorded_denials(cluster, [])
+    restore_member(cluster, "--file", backup_file)
+    cluster.start()
+    check_promise(list_subjects(cluster) == KEY_HASHES[:1], "the key is valid again")

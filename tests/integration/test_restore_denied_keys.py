@@ -4,6 +4,7 @@ import shutil
 import uuid
 
 from harness import wait_until
+from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
 from test_restore import list_items, restore_cluster, run_backup_command, save_backup, write_cache
 from test_restore_histories import copy_member, erase_machine, restore_member
@@ -111,6 +112,25 @@ def test_second_restore_revives_no_denial_whose_lifting_the_member_has_missed(cr
     deny_key_hash(member, KEY_HASHES[1])
     restore_cluster(cluster, "--file", backup_file)
     assert list_subjects(cluster) == [KEY_HASHES[1]]
+
+
+@mark_known_issue("a member that missed both the restored denial and its lifting keeps it in tokens.bin")
+def test_restore_revives_no_denial_that_a_restored_history_has_lifted(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    deny_key_hash(member, KEY_HASHES[0])
+    wait_for_recorded_denials(cluster, KEY_HASHES[:1])
+    earlier_tokens = (member.directory / "tokens.bin").read_bytes()
+    restore_cluster(cluster, "--file", backup_file)
+    assert member.send_request("DELETE", f"/v1/revocations/{KEY_HASHES[0]}").status == 200
+    member.terminate()
+    # This is the file of a member that has been down since before the restore.
+    (member.directory / "tokens.bin").write_bytes(earlier_tokens)
+    cluster.start()
+    wait_for_recorded_denials(cluster, [])
+    restore_cluster(cluster, "--file", save_backup(cluster, tmp_path / "second-backup"))
+    check_promise(list_subjects(cluster) == [], "the key is denied again")
 
 
 def test_restore_stops_if_the_key_of_its_member_is_denied(create_cluster, tmp_path):
