@@ -37,6 +37,8 @@ class CanaryGate {
   void end_waits(feed::TimePoint start_time);
 
   const EpochState& get_state() const { return state_; }
+  // The newest epoch that was added, or nullptr if it is released.
+  const EpochState* get_withheld_state() const { return pending_.empty() ? nullptr : &pending_.back().state; }
   // Takes the confirmation time of the replica's newest epoch, and returns that of get_state().
   feed::TimePoint get_confirmation_time(feed::TimePoint newest_time) const {
     return pending_.empty() ? newest_time : confirmation_time_;

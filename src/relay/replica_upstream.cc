@@ -49,6 +49,11 @@ bool ReplicaUpstream::is_stale() const {
   return replica_.is_stale() || get_confirmation_time() <= os::BootClock::now() - ReplicaClient::kMaxConfirmationAge;
 }
 
+// The canary can make the relay stale while its replica has quorum.
+bool ReplicaUpstream::expects_read_barrier(feed::TimePoint start_time) const {
+  return !is_stale() || (!replica_.is_stale() && replica_.get_confirmation_time() < start_time);
+}
+
 void ReplicaUpstream::handle_verdict(const CanaryGate::Verdict& verdict) {
   const feed::TimePoint confirmation_time = get_confirmation_time();
   gate_.handle_verdict(verdict);

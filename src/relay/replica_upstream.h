@@ -18,6 +18,8 @@ class ReplicaUpstream final : public feed::Upstream {
     return gate_.get_confirmation_time(replica_.get_confirmation_time());
   }
   bool is_stale() const override;
+  const EpochState* get_withheld_state() const override { return gate_.get_withheld_state(); }
+  bool expects_read_barrier(feed::TimePoint start_time) const override;
   EpochNumber get_lost_epoch() const override { return replica_.get_status().lost_epoch(); }
   MemberId get_member_id() const override { return replica_.get_status().member_id(); }
   void wait_for_read_barrier(std::function<void()> on_done) override;

@@ -8,6 +8,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
+from harness.known_issues import check_promise, mark_known_issue
 from harness.pools import create_pool, delete_pool, get_pool_id
 from harness.stability import expect_stable_cluster, restart_cluster
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
@@ -172,6 +173,51 @@ def test_a_paused_or_killed_canary_and_a_bug_in_one_delta_hold_nothing(cluster, 
     reader.wait_for_epoch(host.grant_client("unchecked.index.abort"))
     assert host.agent.process.poll() is None
     assert not any("feed_held" in member.log_file.read_text() for member in cluster.members)
+
+
+@pytest.mark.parametrize("cause", ["pause", "hold"])
+def test_a_fence_refuses_an_instance_before_the_canary_has_passed_it(create_cluster, cause):
+    cluster = create_cluster("clustermapd-faults", member_count=3, settings={"relay": {"process_count": 1}})
+    member = cluster.members[0]
+    credentials = grant_client(cluster, "other")
+
+    def connect_instance(instance_id, event_kind):
+        connection = send_hello(cluster, member.subscriber_port, credentials, instance_id=instance_id)
+        with contextlib.closing(connection):
+            return expect_event(connection, event_kind)
+
+    def expect_only_the_fenced_instance_refused():
+        refusal = connect_instance("fenced", "disconnect")
+        assert refusal.code == "unavailable" and "is blocklisted" in refusal.message
+        heartbeat = connect_instance("valid", "heartbeat")
+        assert heartbeat.epoch < fence_epoch
+        return heartbeat.cannot_confirm
+
+    wait_until(lambda: not connect_instance("fenced", "heartbeat").cannot_confirm, "a fresh relay")
+    with contextlib.ExitStack() as cleanup:
+        if cause == "pause":
+            (process_id,) = member.find_process_ids("canary")
+            os.kill(process_id, signal.SIGSTOP)
+            cleanup.callback(os.kill, process_id, signal.SIGCONT)
+        else:
+            create_pool(cluster, "unchecked.index.abort")
+            wait_for_hold(cluster, "p/pool/")
+            cleanup.callback(delete_pool, cluster, "unchecked.index.abort")
+        fence_epoch = add_fence(cluster, "fenced")
+        wait_until(expect_only_the_fenced_instance_refused, "a stale relay")
+        expect_only_the_fenced_instance_refused()
+    wait_until(lambda: connect_instance("fenced", "disconnect").code == "blocklisted", "the final refusal")
+
+
+@mark_known_issue("an agent receives no withheld epoch, so it decides by the last good one")
+def test_a_fence_refuses_an_instance_at_an_agent_during_a_hold(cluster, host):
+    host.attach_client("other", program=READER)
+    create_pool(cluster, "unchecked.index.abort")
+    wait_for_hold(cluster, "p/pool/")
+    add_fence(cluster, "fenced")
+    reader = host.start_reader(client_name="other", instance_id="fenced", program=READER)
+    wait_until(lambda: reader.get_epoch() or reader.call_method("get_status")["is_denied"], "a map or a refusal")
+    check_promise(reader.get_epoch() == 0, "the agent admitted the fenced instance")
 
 
 def test_a_new_subscriber_gets_the_last_good_epoch_after_all_members_restart_in_a_hold(cluster, host):

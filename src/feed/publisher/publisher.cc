@@ -33,6 +33,17 @@ Tier get_active_tier(const Downstream& downstream) {
   return has_daemons || downstream.identity.kind == Kind::kRelay ? Tier::kDaemons : Tier::kClients;
 }
 
+// A fence or a revocation applies from its acknowledgement, also if the canary has not passed its epoch. The code is
+// retryable, because that epoch may be unconfirmed.
+Status check_withheld_access(const EpochState* withheld_state, const Downstream& downstream) {
+  if (withheld_state == nullptr) return {};
+  const Status status = authorize_identity(withheld_state->records, downstream.identity, downstream.sections);
+  // A change of the permitted sections applies to the epochs from that one on.
+  if (status || status.error().code == ErrorCode::kForbidden) return {};
+  return Error{ErrorCode::kUnavailable, fmt::format("in epoch {}, which the member's canary has not passed, {}",
+                                                    withheld_state->epoch, status.error().message)};
+}
+
 }  // namespace
 
 Publisher::Publisher(PublisherSettings settings, PublisherHost& host, Upstream& upstream)
@@ -135,11 +146,14 @@ void Publisher::finish_admission(DownstreamId id) {
 
 Status Publisher::admit_downstream(Downstream& downstream) {
   if (refusal_) return *refusal_;
+  const EpochState* withheld_state = context_.upstream.get_withheld_state();
   if (Status status = authorize_downstream(downstream); !status) {
     if (context_.upstream.get_confirmation_time() >= downstream.hello_time) return status;
+    const std::string_view cause = withheld_state != nullptr ? "awaits its canary" : "has no quorum";
     return Error{ErrorCode::kUnavailable,
-                 fmt::format("the relay has no quorum, and in its epoch {}", status.error().message)};
+                 fmt::format("the relay {}, and in its epoch {}", cause, status.error().message)};
   }
+  if (Status status = check_withheld_access(withheld_state, downstream); !status) return status;
   // A subscriber without a map may have seen the lost epoch before its restart.
   if (downstream.sent_epoch == 0 && history_.get_newest_epoch() < context_.upstream.get_lost_epoch()) {
     return Error{ErrorCode::kUnavailable, fmt::format("the member has lost epoch {} in a crash, and needs a quorum",
@@ -333,7 +347,8 @@ void Publisher::run_slice() {
     const PendingAdmission& pending = pending_admissions_.front();
     const Downstream* downstream = context_.find_downstream(pending.id, Phase::kAuthorizing);
     if (downstream == nullptr) continue;
-    if (now < pending.hello_time + kStaleAdmissionDelay || !context_.upstream.is_stale()) break;
+    if (now < pending.hello_time + kStaleAdmissionDelay || context_.upstream.expects_read_barrier(pending.hello_time))
+      break;
     if (authorize_downstream(*downstream)) finish_admission(pending.id);
   }
   history_loader_.resume_loading(now);

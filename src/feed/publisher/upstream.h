@@ -21,6 +21,10 @@ class Upstream {
   // get_state() has every command that was acknowledged before this time.
   virtual TimePoint get_confirmation_time() const = 0;
   virtual bool is_stale() const = 0;
+  // The newest epoch after get_state() that this node has but may not publish yet, or nullptr.
+  virtual const EpochState* get_withheld_state() const { return nullptr; }
+  // Whether a read barrier that started at `start_time` can still add to get_state() or get_withheld_state().
+  virtual bool expects_read_barrier(TimePoint /*start_time*/) const { return !is_stale(); }
   // An epoch that this node has offered before a crash and then lost, or 0.
   virtual EpochNumber get_lost_epoch() const { return 0; }
   // The member at the top of the tree, or 0 if it is unknown.
