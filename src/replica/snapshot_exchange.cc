@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kKeepaliveInterval = std::chrono::seconds(1);
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 constexpr Duration kRefusalLifetime = std::chrono::seconds(3);
+// Within this time, a majority that does not need the refused voter has elected a leader.
+constexpr Duration kBlockedVoterTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxUnwrittenBytes = 16 << 20;
 // The log is in memory, so a receiver that is slower than the writes must not retain it without limit.
 constexpr uint64_t kMaxRetainedBytesPerUpload = 256 << 20;
@@ -38,6 +40,9 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
       return context_.host.send_to_peer(receiver_id, message);
     }
   }
+  const pb::PaxosMember* receiver = context_.find_member(receiver_id);
+  const bool is_voter = receiver != nullptr && !receiver->learner();
+  if (is_voter && request.may_defer_if_promoted()) request.set_may_defer_history(true);
   // Before the upgrade is finalized, the receiver may return to a release that refuses a store with gaps. Without
   // quorum, its vote is more urgent.
   if (context_.core.has_quorum() &&
@@ -51,6 +56,9 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
   if (!request.end_rows().empty()) uploads_.erase(receiver_id);
   Upload& upload = uploads_.try_emplace(receiver_id, new_sender).first->second;
   upload.request_time = context_.now;
+  // A voter of release 0.4 cannot defer history, and this member can neither fill nor abandon a gap without its vote.
+  if (!is_voter || context_.core.has_quorum()) upload.blocked_time.reset();
+  upload.sender->set_trims_gaps(upload.blocked_time && context_.now - *upload.blocked_time >= kBlockedVoterTimeout);
   upload.is_reading = true;
   context_.host.read_history(store_.get_history(),
                              std::bind_front(&store::TransferSender::prepare_chunk, upload.sender, request),
@@ -70,6 +78,7 @@ void SnapshotExchange::send_chunk(MemberId receiver_id, const pb::TransferReques
   } else {
     spdlog::error("snapshot_refused receiver_id={} reason={}", receiver_id, chunk.error().message);
     message.set_transfer_refusal(true);
+    if (!upload.blocked_time && !context_.core.has_quorum()) upload.blocked_time = context_.now;
   }
   context_.host.send_to_peer(receiver_id, message);
 }
@@ -262,7 +271,9 @@ void SnapshotExchange::request_chunk() {
   // A sender with gaps refuses every request that does not defer.
   const bool is_delayed =
       context_.now - download_->start_time >= context_.settings.history_deferral_delay || !refusal_times_.empty();
-  request.set_may_defer_history(member != nullptr && !member->learner() && !context_.core.is_suspect() && is_delayed);
+  const bool may_defer = member != nullptr && !context_.core.is_suspect() && is_delayed;
+  request.set_may_defer_history(may_defer && !member->learner());
+  request.set_may_defer_if_promoted(may_defer && member->learner() && has_state());
   context_.host.send_to_peer(download_->sender_id, message);
 }
 

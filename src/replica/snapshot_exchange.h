@@ -48,7 +48,8 @@ class SnapshotExchange {
     Duration request_time{};
     uint64_t snapshot_history_bytes = 0;  // count_history_bytes() when the snapshot was taken.
     ChunkSplitter splitter{};
-    bool is_reading = false;  // Host::read_history() is preparing a chunk.
+    bool is_reading = false;                 // Host::read_history() is preparing a chunk.
+    std::optional<Duration> blocked_time{};  // The first refusal of a voter since this member last had quorum.
   };
   struct Download {
     store::TransferReceiver receiver;
