@@ -1,6 +1,7 @@
 """A member whose wall clock is wrong."""
 
 import contextlib
+import datetime
 import hashlib
 import http.client
 import json
@@ -86,6 +87,27 @@ def test_fast_clock_in_bare_majority_causes_no_final_refusal(create_cluster):
     assert correct.send_command(rotation).json["error"]["code"] == "unavailable"
     stopped.start()
     wait_until(lambda: correct.get("/v1/pools", token="valid").status == 200, "the accepted token")
+
+
+def test_audit_trail_since_a_time_lists_the_commands_before_a_backward_step(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    [member] = cluster.members
+    step_file = tmp_path / "clock-step"
+    step_file.write_bytes(struct.pack("q", 1))
+    member.terminate()
+    member.start(command_prefix=["env", f"LD_PRELOAD={SHIFT_LIBRARY}", f"CLOCK_STEP_FILE={step_file}"])
+    cluster.wait_for_leader()
+    flag = {"type": "flag.set", "flag": "noout", "scope": "cluster"}
+    log_index = cluster.apply_command(flag)["log_index"]
+    with step_file.open("r+b") as file:
+        file.write(bytes(8))
+    for _ in range(2 * log_index + 2):
+        cluster.apply_command(flag)
+
+    items = member.get(f"/v1/commands?since={log_index}").json["items"]
+    since = datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=items[0]["timestamp_ms"])
+    for order in ("asc", "desc"):
+        assert items[0] in member.get(f"/v1/commands?since={since.isoformat()}&order={order}").json["items"]
 
 
 def test_short_pause_refuses_no_valid_token(create_cluster):

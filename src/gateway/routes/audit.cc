@@ -6,7 +6,12 @@
 namespace clustermap::gateway {
 namespace {
 
-// A binary search for the first command whose timestamp is at least `time_ms`. Its index is in [low, high].
+// A leader uses its own clock within 500 ms of the majority's, so timestamps step back by up to twice that. A larger
+// step follows only timestamps that were ahead of the true time.
+constexpr int64_t kMaxTimestampStepMs = 1000;
+
+// A search for the first command whose timestamp is at least `time_ms`. Bisection finds the first one that is at most
+// kMaxTimestampStepMs earlier, whose index is in [low, high], and a linear scan continues from there.
 struct TimeSearch {
   ExchangePtr exchange;
   int64_t time_ms;
@@ -16,19 +21,25 @@ struct TimeSearch {
 };
 
 void continue_search(Services& services, TimeSearch search) {
-  if (search.low >= search.high) return search.on_found(search.low);
-  const CommandIndex middle = search.low + (search.high - search.low) / 2;
+  const bool is_scanning = search.low >= search.high;
+  const CommandIndex middle = search.low + (is_scanning ? 0 : (search.high - search.low) / 2);
   pb::ReplicaRequest request;
   request.mutable_list_results()->set_first_command_index(middle);
-  request.mutable_list_results()->set_limit(1);
+  if (!is_scanning) request.mutable_list_results()->set_limit(1);
   const std::string principal = search.exchange->caller.principal;
   services.history.send_lookup(
       principal, std::move(request),
-      [&services, middle, search = std::move(search)](const pb::ReplicaEvent& reply) mutable {
+      [&services, is_scanning, middle, search = std::move(search)](const pb::ReplicaEvent& reply) mutable {
         if (reply.has_error())
           return search.exchange->send_response(make_error_response(*search.exchange, 503, reply.error()));
         const auto& results = reply.results().results();
-        if (results.empty() || results[0].timestamp_ms() >= search.time_ms) {
+        if (is_scanning) {
+          for (const pb::CommandResult& result : results) {
+            if (result.timestamp_ms() >= search.time_ms) return search.on_found(search.low);
+            search.low = result.command_index() + 1;
+          }
+          if (results.empty() || reply.results().next_command_index() == 0) return search.on_found(search.low);
+        } else if (results.empty() || results[0].timestamp_ms() + kMaxTimestampStepMs >= search.time_ms) {
           search.high = middle;
         } else {
           search.low = results[0].command_index() + 1;
