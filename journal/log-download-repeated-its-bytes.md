@@ -42,6 +42,13 @@ The peers also connected to that member directly, and used those connections unt
 accept 1 s late, it passed on the unfixed program. That member now listens on a port that its peers do not know, also in the
 snapshot tests. The new test closes each connection after 60 kB, less than one entry, and checks the number of such connections.
 
+## Open: a new entry is not split
+
+A model that reviewed the fix gave a bare majority connections that close after 60 kB, and a new batch of 100 kB. Every retry got 504
+for 50 s, while 20 kB committed in 0.1 s. The leader first sends an entry as a tentative one and drops it when it steps down, and
+neither that message nor a forwarded command is split. A retry is another entry, so its fragments would not match. No fix was tried.
+`SegmentFragmentsTest.TentativeEntriesAreSentInFragments` is the expected failure.
+
 ## Cost
 
 A fast link needs one more round trip to reach full windows. A member keeps up to 8 segments for 10 minutes, and fragments are
@@ -51,4 +58,4 @@ release 0.4 neither requests nor sends fragments, and sends whole windows. With 
 
 ## Tests
 
-`test_member_catches_up_although_its_connections_close`, `SegmentFragmentsTest` and `FetchWindow`.
+`test_interrupted_catch_up.py`, `SegmentFragmentsTest` and `FetchWindow`.

@@ -3,17 +3,20 @@
 import contextlib
 import os
 import signal
+import time
 
 import pytest
 
 from harness import wait_until
 from harness.freshness import move_behind_link, move_listeners
-from test_snapshot_transfer import make_attribute_command
+from harness.known_issues import is_reached_within
+from test_snapshot_transfer import make_attribute_command, send_batch, start_behind_links
 
 MAX_CONNECTION_BYTES = 60_000
 BATCH_COUNT = 6
 VALUE_COUNT = 25
 VALUE_BYTES = 4000
+RESET_INTERVAL_S = 3
 
 
 def apply_large_batch(member, request_id):
@@ -55,3 +58,19 @@ def test_member_catches_up_although_its_connections_close(create_cluster, is_res
         # The last connection to each peer need not be exhausted.
         min_connection_count = BATCH_COUNT * VALUE_COUNT * VALUE_BYTES // MAX_CONNECTION_BYTES - len(peers)
         assert sum(link.exhausted_connection_count for link in links) >= min_connection_count
+
+
+def test_member_catches_up_over_a_slow_link_that_is_reset(create_cluster):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    cluster.wait_for_convergence()
+    member.terminate()
+    # The link needs about three reset intervals for this log.
+    epoch = [send_batch(cluster, number) for number in range(8)][-1]["epoch"]
+    with contextlib.ExitStack() as stack:
+        links = start_behind_links(cluster, stack, 160_000)
+        deadline = time.monotonic() + 40
+        while not is_reached_within(lambda: member.get_status()["epoch"] >= epoch, RESET_INTERVAL_S):
+            assert time.monotonic() < deadline, "member 1 has not caught up after 40 s"
+            for link in links:
+                link.reset_connections()

@@ -1,5 +1,6 @@
 #include "replica/segment_fragments.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <span>
@@ -61,6 +62,17 @@ class SegmentFragmentsTest : public testing::Test {
   SegmentAssembler assembler;
   paxos::Duration now{};
 };
+
+// Expected failure: the first transmission of a new entry is not split, so a closed connection repeats all of it.
+TEST_F(SegmentFragmentsTest, TentativeEntriesAreSentInFragments) {
+  interrupt_message();
+  pb::PeerMessage message;
+  pb::PaxosMessage::Accept& accept = *message.mutable_paxos()->mutable_accept();
+  *accept.mutable_segment() = make_reply("a").paxos().fetch_reply().segment();
+  ASSERT_EQ(count_fragments(message), 7);
+  accept.mutable_tentative_segment()->Swap(accept.mutable_segment());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_fragments(message), 7), "count_fragments");
+}
 
 TEST_F(SegmentFragmentsTest, OnlyASlowMessageCausesFragments) {
   for (; now < 5s; now += 900ms) {
