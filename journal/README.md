@@ -201,9 +201,11 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A malformed hello blocked a relay on a full log pipe](protobuf-bypassed-the-log-queue.md)
 - [A member of another release refused the retry of a finalization](finalization-retry-refused-by-other-release.md)
 - [A member reloaded a certificate that its own CA file rejects](untrusted-certificate-was-reloaded.md)
+- [A member that missed a restore stopped the restored cluster](old-member-stopped-a-restored-cluster.md)
 - [A member that missed replacements never asked the new members](lagging-member-and-new-peers.md)
 - [A member voted with another member's certificate](other-members-certificate.md)
 - [A member with a new disk ignored its updated config.toml](empty-member-ignored-its-updated-config.md)
+- [A member with quorum admitted a fenced instance while its canary was paused](paused-canary-admitted-a-fenced-instance.md)
 - [A member without a majority deposed a leader of 0.4 for each `daemon.mark_lost`](takeover-without-a-majority.md)
 - [A member without a store crash-looped on a full disk](no-space-for-a-new-store.md)
 - [A member without quorum denied a valid token](stale-node-denied-a-credential.md)
@@ -243,6 +245,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A repeated import applied earlier batches again](import-applied-batches-again.md)
 - [A repeated restore deleted a recreated credential](restore-deleted-a-recreated-credential.md)
 - [A repeated restore forgot a directory that the first had read](repeated-restore-forgot-a-directory.md)
+- [A repeated restore lost the revocations of certificates](repeated-restore-lost-certificate-revocations.md)
 - [A repeated restore revived revoked credentials](repeated-restore-revived-credentials.md)
 - [A repeated step of the restore runbook renamed running members' stores](repeated-restore-step-renamed-stores.md)
 - [A repeated token command called an invalid secret valid](repeated-token-command-printed-an-invalid-secret.md)
@@ -314,6 +317,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A token lifted the fences of another pool's revoked client](pool-scope-ended-at-revocation.md)
 - [A trial hung on an inherited lock of tcmalloc](trial-polled-an-inherited-lock.md)
 - [A trial ran the application's `pthread_atfork` handlers](trial-runs-fork-handlers.md)
+- [A voter that could not defer history blocked a majority](old-voter-blocked-by-a-history-gap.md)
 - [A voter that downloaded a snapshot blocked a removal](downloading-voter-blocked-a-removal.md)
 - [After a leader change, `daemon drain` skipped its capacity limit](drain-skipped-capacity-after-failover.md)
 - [After a restore, the example store took an added daemon's new disk for an answer](store-added-daemon-with-a-replaced-disk.md)
@@ -412,6 +416,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [The Python client raised a bare `OSError` for an applied write](python-client-at-resource-limits.md)
 - [The Python client read another process's response](python-client-read-another-process-response.md)
 - [The Python subscriber swallowed a signal and lost a record](python-subscriber-swallowed-signal.md)
+- [The audit trail since a time omitted commands after a backward step of the timestamps](audit-search-after-a-timestamp-step.md)
 - [The balancer stopped 1.14 PGs from a share](balancer-stopped-early.md)
 - [The cache's list of revocations had no checksum](cached-revocations-had-no-checksum.md)
 - [The capacity check took an erasure shard for a whole copy](capacity-check-overestimated-erasure-pools.md)
