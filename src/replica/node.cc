@@ -125,10 +125,6 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
       return snapshots_.handle_keepalive(sender_id);
     case pb::PeerMessage::kTransferRefusal:
       return snapshots_.handle_refusal(sender_id);
-    case pb::PeerMessage::kLinkProbeBytes:
-      return snapshots_.handle_probe(sender_id, message.link_probe_bytes());
-    case pb::PeerMessage::kLinkProbeReply:
-      return snapshots_.handle_probe_reply(sender_id);
     case pb::PeerMessage::kTransferChunk:
       if (auto completion = snapshots_.handle_chunk(sender_id, std::move(*message.mutable_transfer_chunk()))) {
         install_snapshot(std::move(*completion));

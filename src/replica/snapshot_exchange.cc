@@ -96,12 +96,11 @@ paxos::LogIndex SnapshotExchange::get_releasable_index() const {
   return index;
 }
 
-bool SnapshotExchange::has_refused(MemberId peer_id) const {
-  if (download_ && download_->silent_sender_ids.contains(peer_id)) return true;
-  return refusal_times_.contains(peer_id) && context_.now - refusal_times_.at(peer_id) < kRefusalLifetime;
-}
-
 MemberId SnapshotExchange::select_sender(MemberId preferred_id) const {
+  const auto has_refused = [this](MemberId peer_id) {
+    if (download_ && download_->silent_sender_ids.contains(peer_id)) return true;
+    return refusal_times_.contains(peer_id) && context_.now - refusal_times_.at(peer_id) < kRefusalLifetime;
+  };
   if (!has_refused(preferred_id)) return preferred_id;
   MemberId sender_id = 0;
   paxos::LogIndex highest_index = context_.core.get_commit_index();
@@ -129,8 +128,7 @@ void SnapshotExchange::start_download(MemberId sender_id) {
   if (!download_) {
     spdlog::info("snapshot_download_started sender_id={}", sender_id);
     const std::string_view module = store_.get_installed_reader().find_record(kModuleCodeKey).value_or("");
-    const paxos::LogIndex last_index = context_.core.get_peer_status(sender_id).last_index;
-    download_ = {{store_.get_state(), random_() / 2 + 1, module}, sender_id, context_.now, last_index};
+    download_ = {{store_.get_state(), random_() / 2 + 1, module}, sender_id, context_.now};
   }
   // The current sender may have missed a restore.
   if (!has_state() && get_last_ballot(sender_id) > get_last_ballot(download_->sender_id))
@@ -144,39 +142,7 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
   if (!download_) return backfill_.handle_partial_message(sender_id);
   if (sender_id != download_->sender_id || !download_->timer.is_waiting()) return;
   download_->timer.record_partial_message(context_.now);
-  download_->probe.record_partial_message(context_.now);
   download_->activity_time = download_->silence_start_time = context_.now;
-}
-
-void SnapshotExchange::probe_other_sender() {
-  const auto byte_count = download_->probe.find_probe_bytes(download_->timer.get_chunk_bytes());
-  if (!byte_count) return;
-  for (const pb::PaxosMember& peer : context_.core.get_peers()) {
-    if (peer.id() == download_->sender_id || download_->probe.has_probed(peer.id()) || has_refused(peer.id()) ||
-        !context_.is_reachable(peer.id()) || !may_replace_sender(peer.id()) ||
-        context_.core.get_peer_status(peer.id()).last_index < download_->min_probed_index)
-      continue;
-    download_->probe.record_probe(peer.id(), context_.now);
-    pb::PeerMessage message;
-    message.set_link_probe_bytes(*byte_count);
-    return context_.host.send_to_peer(peer.id(), message);
-  }
-}
-
-void SnapshotExchange::handle_probe(MemberId receiver_id, uint32_t byte_count) {
-  pb::PeerMessage message;
-  message.mutable_link_probe_reply()->resize(std::min(byte_count, SenderProbe::kMaxProbeBytes));
-  context_.host.send_to_peer(receiver_id, message);
-}
-
-void SnapshotExchange::handle_probe_reply(MemberId peer_id) {
-  if (!download_ || peer_id == download_->sender_id || !download_->probe.is_faster(peer_id, context_.now) ||
-      !may_replace_sender(peer_id))
-    return;
-  spdlog::warn("snapshot_sender_replaced slow_id={} sender_id={}", download_->sender_id, peer_id);
-  download_->silent_sender_ids.insert(download_->sender_id);
-  download_->sender_id = download_->next_sender_id = peer_id;
-  download_->timer.cancel_request();
 }
 
 uint64_t SnapshotExchange::get_origin_id(MemberId sender_id, const pb::TransferChunk& chunk) const {
@@ -194,7 +160,6 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
   if (!download_ || !download_->receiver.is_expected(chunk)) return std::nullopt;
   const bool is_complete = download_->assembler.assemble_chunk(chunk);
   download_->timer.record_chunk(context_.now, chunk.ByteSizeLong());
-  download_->probe.record_chunk(context_.now, chunk.ByteSizeLong());
   download_->activity_time = context_.now;
   if (!is_complete) return std::nullopt;
   // A sender that has lost its disk has no history, and must not be recorded as the origin of this one.
@@ -230,7 +195,6 @@ void SnapshotExchange::continue_transfers(size_t unwritten_bytes, bool is_public
   // The outage may be this member's. The core proposes another sender if only the current one is unreachable.
   if (download_ && !context_.is_reachable(download_->sender_id)) download_->silence_start_time = context_.now;
   if (unwritten_bytes > kMaxUnwrittenBytes || is_publication_backlogged) return backfill_.restart_gap_timeout();
-  if (download_) probe_other_sender();
   if (!download_) {
     is_state_changed_ |= backfill_.send_request();
   } else if (download_->timer.is_request_due(context_.now)) {
@@ -249,7 +213,9 @@ void SnapshotExchange::replace_silent_sender() {
     return;
   download_->silent_sender_ids.insert(silent_id);
   const MemberId sender_id = select_sender(silent_id);
-  if (sender_id == 0 || !may_replace_sender(sender_id)) return download_->silent_sender_ids.clear();
+  // A peer with an earlier ballot may have missed a restore.
+  if (sender_id == 0 || (!has_state() && get_last_ballot(sender_id) < get_last_ballot(silent_id)))
+    return download_->silent_sender_ids.clear();
   spdlog::warn("snapshot_sender_replaced silent_id={} sender_id={}", silent_id, sender_id);
   download_->sender_id = download_->next_sender_id = sender_id;
   download_->sender_timeout *= 2;

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "replica/history_backfill.h"
-#include "replica/sender_probe.h"
 #include "store/transfer.h"
 
 namespace clustermap::replica {
@@ -24,9 +23,6 @@ class SnapshotExchange {
   // Continues the download from another peer.
   void handle_refusal(MemberId sender_id);
   void handle_partial_message(MemberId sender_id);
-  void handle_probe(MemberId receiver_id, uint32_t byte_count);
-  // Continues the download from `peer_id` if its link is much faster than the sender's.
-  void handle_probe_reply(MemberId peer_id);
   // Returns the snapshot after its last chunk.
   std::optional<store::TransferReceiver::Completion> handle_chunk(MemberId sender_id, pb::TransferChunk chunk);
   // Requests the next chunk and ends idle transfers. `unwritten_bytes` is the backlog of this member's disk.
@@ -55,34 +51,26 @@ class SnapshotExchange {
     store::TransferReceiver receiver;
     MemberId sender_id;
     Duration start_time;
-    paxos::LogIndex min_probed_index;  // The first sender's last index at `start_time`.
-    MemberId next_sender_id = 0;       // Takes over if the sender is silent.
-    Duration activity_time{};          // Of the last demand for a snapshot, or of the last bytes from the sender.
+    MemberId next_sender_id = 0;  // Takes over if the sender is silent.
+    Duration activity_time{};     // Of the last demand for a snapshot, or of the last bytes from the sender.
     Duration keepalive_time{};
     Duration silence_start_time{};  // Of the open request, or of the last bytes from the sender after it.
     // Doubles with each replaced sender, because the next one starts the map again and may be as slow.
     Duration sender_timeout = std::chrono::seconds(5);
-    std::set<MemberId> silent_sender_ids{};  // Includes those that were replaced for a slow link.
+    std::set<MemberId> silent_sender_ids{};
     ChunkTimer timer{};
     ChunkAssembler assembler{};
-    SenderProbe probe{};
   };
 
   bool has_state() const { return store_.get_state().applied_index() > 0; }
   paxos::Ballot get_last_ballot(MemberId peer_id) const { return context_.core.get_peer_status(peer_id).last_ballot; }
   // Identifies the history of `chunk`. 0 stands for one without a restore.
   uint64_t get_origin_id(MemberId sender_id, const pb::TransferChunk& chunk) const;
-  bool has_refused(MemberId peer_id) const;
-  // A peer with an earlier ballot may have missed a restore, which only a receiver with a state would detect.
-  bool may_replace_sender(MemberId peer_id) const {
-    return has_state() || get_last_ballot(peer_id) >= get_last_ballot(download_->sender_id);
-  }
   // Returns `preferred_id` unless it has refused recently or was replaced as silent, and otherwise the most advanced
   // other peer, or 0.
   MemberId select_sender(MemberId preferred_id) const;
   // A sender whose disk hangs still answers the core, which therefore keeps proposing it.
   void replace_silent_sender();
-  void probe_other_sender();
   void send_chunk(MemberId receiver_id, const pb::TransferRequest& request);
   void request_chunk();
   // All bytes that were ever appended to the commands and the epochs, which approximates those of the log.

@@ -34,6 +34,7 @@ TEST(SlowLink, RestartedMajorityWritesWithinThirtySeconds) {
 class SlowSender : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(CutLink, SlowSender, testing::Bool());
 
+// Expected failure without the cut link: a sender that delivers bytes is never replaced.
 TEST_P(SlowSender, RestartedMajorityDownloadsTheSnapshotFromAFasterPeer) {
   spdlog::set_level(spdlog::level::off);
   Scheduler scheduler(0);
@@ -61,7 +62,12 @@ TEST_P(SlowSender, RestartedMajorityDownloadsTheSnapshotFromAFasterPeer) {
       machines[4]->post_input([&](replica::Node& node) { node.handle_partial_message(machines[0]->get_id()); });
     });
   }
-  EXPECT_TRUE(client.wait_for_write({machines[2]}, 30s));
+  const bool is_applied = client.wait_for_write({machines[2]}, 30s).has_value();
+  if (GetParam()) {
+    EXPECT_TRUE(is_applied);
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied), "is_applied");
+  }
 }
 
 TEST(SlowLink, OutageOfTheReceiverDoesNotReplaceItsSender) {

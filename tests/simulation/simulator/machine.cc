@@ -128,8 +128,7 @@ int64_t Machine::get_unix_time_ms() {
 }
 
 void Machine::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
-  const bool is_bulk = message.has_transfer_chunk() || message.has_link_probe_reply();
-  if (!is_bulk || chunk_byte_delay_ == Duration()) return send_packet(peer_id, message);
+  if (!message.has_transfer_chunk() || chunk_byte_delay_ == Duration()) return send_packet(peer_id, message);
   scheduler_.schedule_event(chunk_byte_delay_ * message.ByteSizeLong(),
                             [this, peer_id, message] { send_packet(peer_id, message); });
 }
