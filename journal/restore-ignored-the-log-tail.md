@@ -12,7 +12,8 @@ chosen, which can be after the acknowledgement.
 index counts, as in an election. A record's absence is a revocation only up to the index that is known to be chosen,
 since another leader may have replaced the rest.
 
-**Cost.** A withdrawal whose outcome was unknown may take effect.
+**Cost.** A withdrawal whose outcome was unknown may take effect, unless another input shows that its entry
+[was replaced](restore-applied-a-replaced-log-tail.md).
 
 **Test.** `tests/integration/test_restore_histories.py`:
 `test_acknowledged_command_at_the_end_of_a_survivor_log_is_kept`.

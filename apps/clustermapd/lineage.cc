@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "map/attributes.h"
@@ -70,11 +71,12 @@ IndexRanges subtract_ranges(const IndexRanges& ranges, const IndexRanges& exclud
 }
 
 std::string encode_restore_inputs(uint64_t first_index, const RestoreInputs& inputs) {
-  return nlohmann::json{{"first_index", first_index},
+  nlohmann::json fields{{"first_index", first_index},
                         {"cached", inputs.cached},
                         {"replaced", inputs.replaced},
-                        {"surviving", inputs.surviving}}
-      .dump();
+                        {"surviving", inputs.surviving}};
+  if (!inputs.omitted_entries.empty()) fields["omitted_entries"] = inputs.omitted_entries;
+  return fields.dump();
 }
 
 Lineage read_lineage(const RecordSet& records, uint64_t command_index) {
@@ -95,6 +97,7 @@ Lineage read_lineage(const RecordSet& records, uint64_t command_index) {
     lineage.inputs.cached.merge(inputs.at("cached").get<IndexRanges>());
     lineage.inputs.replaced.merge(inputs.at("replaced").get<IndexRanges>());
     lineage.inputs.surviving.merge(inputs.at("surviving").get<IndexRanges>());
+    lineage.inputs.omitted_entries.merge(inputs.value("omitted_entries", std::set<uint64_t>()));
   });
   end_history(command_index, find_oldest_member_version(records).value_or(command_index));
   return lineage;
@@ -137,6 +140,23 @@ CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source)
     return false;
   });
   return lineage;
+}
+
+bool is_cache_of_history(const RecordSet& records, const Lineage& lineage) {
+  return contains_index({*lineage.ranges.rbegin()}, read_cache_lineage(records, lineage).range.first);
+}
+
+std::optional<std::pair<std::string, uint64_t>> find_missing_version(const RecordSet& earlier, const RecordSet& later,
+                                                                     const IndexRange& range) {
+  std::map<std::string, uint64_t, std::less<>> earlier_versions;
+  visit_versions(earlier, [&](auto key, uint64_t version) { earlier_versions.emplace(key, version); });
+  std::optional<std::pair<std::string, uint64_t>> missing;
+  visit_versions(later, [&](std::string_view key, uint64_t version) {
+    if (missing || !contains_index({range}, version)) return;
+    const auto in_earlier = earlier_versions.find(key);
+    if (in_earlier == earlier_versions.end() || in_earlier->second != version) missing.emplace(key, version);
+  });
+  return missing;
 }
 
 IndexRanges find_shared_ranges(const RecordSet& records, const IndexRanges& ranges) {

@@ -19,9 +19,10 @@ IndexRanges subtract_ranges(const IndexRanges& ranges, const IndexRanges& exclud
 
 // What restores have read beside their sources.
 struct RestoreInputs {
-  IndexRanges cached;     // The published records were those of a cache that had these commands.
-  IndexRanges replaced;   // That cache was of another branch, and lacked these commands of the source.
-  IndexRanges surviving;  // Surviving stores had these commands, so their fences were taken over.
+  IndexRanges cached;                    // The published records were those of a cache that had these commands.
+  IndexRanges replaced;                  // That cache was of another branch, and lacked these commands of the source.
+  IndexRanges surviving;                 // Surviving stores had these commands, so their fences were taken over.
+  std::set<uint64_t> omitted_entries{};  // The hashes of log entries that a later ballot had replaced.
 };
 
 // Returns the value of a kRestoreInputsKeyPrefix record.
@@ -53,6 +54,14 @@ struct CacheLineage {
 // Returns the field `lineage` of the members' records.
 std::string encode_cache_lineage(const CacheLineage& lineage);
 CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source);
+
+// Whether the cached map `records` is of the last history of `lineage`, provided that both are of one bootstrap.
+bool is_cache_of_history(const RecordSet& records, const Lineage& lineage);
+
+// Returns the key and the version of a record of `later` whose version is in `range`, and that `earlier` lacks or has
+// with another version. There is none if `later` descends from `earlier`, and `range` ends at or before `earlier`.
+std::optional<std::pair<std::string, uint64_t>> find_missing_version(const RecordSet& earlier, const RecordSet& later,
+                                                                     const IndexRange& range);
 
 // Returns the part of `ranges`, which are those of one lineage, from which the versions of a cached map prove it to
 // descend.

@@ -102,6 +102,7 @@ class RestorePlan {
         options_(options),
         source_(restore.get_source()),
         summary_(restore.get_summary()),
+        omitted_entries_(restore.get_omitted_entries()),
         files_(files) {
     history_.time_ms = net::get_unix_time_ms();
     if (options.min_epoch == 0) check_clock();
@@ -223,24 +224,18 @@ class RestorePlan {
   }
 
   bool is_of_source_history(const Cache& cache) const {
-    const Lineage lineage = read_lineage(summary_.records, summary_.chosen_index);
-    return contains_index({*lineage.ranges.rbegin()}, read_cache_lineage(cache.state.records, lineage).range.first);
+    return is_cache_of_history(cache.state.records, read_lineage(summary_.records, summary_.chosen_index));
   }
 
   // A cache does not name its bootstrap. In the source's history, it has the source's version of every earlier record.
   void check_cache_history(const Cache& cache) const {
     if (cache.state.epoch <= source_epoch_ || !is_of_source_history(cache)) return;
     const IndexRange range = *read_lineage(summary_.records, summary_.chosen_index).ranges.rbegin();
-    std::map<std::string, uint64_t, std::less<>> source_versions;
-    visit_versions(summary_.records, [&](auto key, uint64_t version) { source_versions.emplace(key, version); });
-    visit_versions(cache.state.records, [&](std::string_view key, uint64_t version) {
-      const auto in_source = source_versions.find(key);
-      if (!contains_index({range}, version) || (in_source != source_versions.end() && in_source->second == version))
-        return;
-      throw std::runtime_error(
-          fmt::format("--cache {} is of another bootstrap than the source, which lacks version {} of {}; omit it",
-                      cache.directory.string(), version, key));
-    });
+    const auto missing = find_missing_version(summary_.records, cache.state.records, range);
+    if (!missing) return;
+    throw std::runtime_error(
+        fmt::format("--cache {} is of another bootstrap than the source, which lacks version {} of {}; omit it",
+                    cache.directory.string(), missing->second, missing->first));
   }
 
   void add_store(const replica::StoreSummary& store) {
@@ -339,6 +334,7 @@ class RestorePlan {
           restrictions.cache_lineage.earlier_ranges ? "lacks" : "may lack", restrictions.inputs.replaced.begin()->first,
           cache_epoch_.value_or(0)));
     }
+    restrictions.inputs.omitted_entries = omitted_entries_;
     restrictions.cache_lineage.first_epoch = history_.counters.epoch;
     cache_lineage_ = encode_cache_lineage(restrictions.cache_lineage);
     write_record(map::join_parts({replica::kRestoreInputsKeyPrefix, map::format_key_number(history_.counters.pool_id)}),
@@ -455,6 +451,7 @@ class RestorePlan {
   const RestoreOptions& options_;
   const store::StateStore& source_;       // Valid until the restore finishes.
   const replica::StoreSummary& summary_;  // Of the source.
+  const replica::EntryHashes& omitted_entries_;
   const SurvivingFiles& files_;
   const uint64_t source_epoch_ = source_.get_installed_epoch();
   const uint64_t source_index_ = source_.get_state().installed_command_index();
@@ -470,6 +467,29 @@ class RestorePlan {
   replica::NewHistory history_;
 };
 
+// Omits the log entries that a later ballot has replaced, from the source of `restore` too.
+SurvivingFiles read_surviving_files(const NodeConfig& config, const RestoreOptions& options,
+                                    const std::vector<Cache>& caches, replica::MemberRestore& restore) {
+  const auto read_directories = [&] {
+    SurvivingFiles files(restore);
+    files.add_directory(config.file.parent_path());
+    for (const fs::path& directory : options.member_directories) files.add_directory(directory);
+    return files;
+  };
+  SurvivingFiles files = read_directories();
+  std::vector<EpochState> cached_states;
+  std::ranges::transform(caches, std::back_inserter(cached_states), &Cache::state);
+  replica::EntryHashes hashes;
+  for (const auto& [path, position] : files.find_replaced_entries(cached_states)) {
+    print_warning(fmt::format("a later ballot has replaced the log of {} from entry {}, so those entries are omitted",
+                              path.string(), position.index()));
+    hashes.insert(position.hash());
+  }
+  if (hashes.empty()) return files;
+  restore.omit_log_entries(hashes);
+  return read_directories();
+}
+
 }  // namespace
 
 void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
@@ -482,9 +502,7 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   for (const fs::path& directory : options.member_directories)
     SurvivingFiles::check_member_directory(directory, config.cluster_id);
   replica::MemberRestore restore(config, options.backup_file);
-  SurvivingFiles files(restore);
-  files.add_directory(config.file.parent_path());
-  for (const fs::path& directory : options.member_directories) files.add_directory(directory);
+  const SurvivingFiles files = read_surviving_files(config, options, caches, restore);
   if (!options.accepts_damaged_store) files.check_damaged_stores(find_newest_state(caches));
   RestorePlan plan(config, restore, files, options);
   plan.add_caches(caches);

@@ -5,6 +5,7 @@
 #include "base/revocation.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "replaced_entries.h"
 #include "replica/history_keys.h"
 #include "replica/server/revocations.h"
 #include "survivor_copy.h"
@@ -143,9 +144,8 @@ void SurvivingFiles::copy_survivors(const fs::path& own_directory) const {
 bool SurvivingFiles::is_covered_by_cache(const DamagedStore& damaged, const EpochState& cache) const {
   const StoreSummary& store = damaged.store;
   const StoreSummary& history = store.installed_epoch == 0 ? source_ : store;
-  const Lineage lineage = read_lineage(history.records, history.chosen_index);
   return damaged.member_epoch != 0 && cache.epoch >= damaged.member_epoch && cache.epoch > store.installed_epoch &&
-         contains_index({*lineage.ranges.rbegin()}, read_cache_lineage(cache.records, lineage).range.first) &&
+         is_cache_of_history(cache.records, read_lineage(history.records, history.chosen_index)) &&
          fs::exists(store.path.parent_path().parent_path() / "tokens.bin");
 }
 
@@ -175,6 +175,16 @@ void SurvivingFiles::check_damaged_stores(const EpochState* cache) const {
   }
 }
 
+std::map<fs::path, pb::PaxosPosition> SurvivingFiles::find_replaced_entries(std::span<const EpochState> caches) const {
+  ChosenStates chosen{list_related_stores(), recorded_tokens_, caches};
+  chosen.stores.push_back(&source_);
+  std::map<fs::path, pb::PaxosPosition> positions;
+  for (const StoreSummary* store : chosen.stores) {
+    if (const auto position = find_replaced_entry(*store, chosen)) positions.emplace(store->path, *position);
+  }
+  return positions;
+}
+
 bool SurvivingFiles::has_foreign_token(const RecordSet& records) const {
   if (find_divergence_index(records, source_.records) != UINT64_MAX) return false;
   bool is_foreign = false;
@@ -195,10 +205,12 @@ bool SurvivingFiles::try_add_token_file(const fs::path& directory, const replica
     return !is_related(store) && store.counters.command_index >= command_index &&
            !store.records.find_record(replica::kBootstrapIdKey);
   };
-  if (!has_source_bootstrap_id(records) ||
-      (!records.find_record(replica::kBootstrapIdKey) &&
-       (std::ranges::any_of(stores, may_have_written_file) ||
-        (command_index >= source_.counters.command_index && has_foreign_token(records))))) {
+  const bool has_bootstrap_id = records.find_record(replica::kBootstrapIdKey).has_value();
+  const bool may_be_related =
+      has_source_bootstrap_id(records) && (has_bootstrap_id || std::ranges::none_of(stores, may_have_written_file));
+  if (may_be_related) recorded_tokens_.push_back(tokens);
+  if (!may_be_related ||
+      (!has_bootstrap_id && command_index >= source_.counters.command_index && has_foreign_token(records))) {
     warnings_.push_back(fmt::format("{} is of another bootstrap than the source, so it revokes nothing",
                                     (directory / "tokens.bin").string()));
     return false;

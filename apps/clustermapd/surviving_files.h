@@ -19,6 +19,9 @@ class SurvivingFiles {
   // newest cached map.
   void check_damaged_stores(const EpochState* cache) const;
 
+  // Returns the first replaced entry in the log of each store that has one, by the store's path.
+  std::map<std::filesystem::path, pb::PaxosPosition> find_replaced_entries(std::span<const EpochState> caches) const;
+
   // Every store that holds an epoch, and those among them that descend from the source's bootstrap.
   const std::vector<replica::StoreSummary>& get_stores() const { return stores_; }
   bool is_related(const replica::StoreSummary& store) const;
@@ -70,6 +73,8 @@ class SurvivingFiles {
   std::map<std::filesystem::path, RepeatedRestrictions> repetitions_;  // Of `stores_` and `store_copies_`.
   std::vector<DamagedStore> damaged_stores_;
   std::vector<SurvivingRecords> token_files_;
+  // Also those with a token that the source lacks, since a replaced entry of its log may have removed that token.
+  std::vector<replica::RecordedTokens> recorded_tokens_;
   std::vector<replica::CounterObservation> observations_;
   std::map<MemberId, net::Endpoint> directory_members_;
   Writes revocations_;

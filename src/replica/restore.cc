@@ -117,13 +117,34 @@ MemberRestore::MemberRestore(const NodeConfig& config, const fs::path& backup_fi
   } else {
     std::tie(log.checkpoint, source_time_ms) = import_backup(backup_file);
   }
+  read_source(log, source_time_ms);
+}
+
+void MemberRestore::read_source(const paxos::StoredState& log, int64_t time_ms) {
   rewriter_.emplace(database_->get_buffer());
   if (get_source().get_state().epoch() == 0) throw std::runtime_error("the source of the restore holds no epoch");
   summary_ = summarize_store(get_source(), find_last_configuration(log));
   summary_.last_position.first =
       log.entries.empty() ? log.checkpoint.position().ballot() : log.entries.back()->ballot();
   summary_.chosen_index = rewriter_->get_chosen_index();
-  summary_.change_time_ms = source_time_ms;
+  summary_.change_time_ms = time_ms;
+  // The rest of a store's chosen log is in the summary that it has as a surviving store.
+  summary_.chosen_prefix = log.checkpoint;
+}
+
+void MemberRestore::omit_log_entries(const EntryHashes& hashes) {
+  omitted_entries_ = hashes;
+  paxos::StoredState log = store::LogStore(database_->get_buffer()).load_state();
+  if (log.entries.empty()) return;
+  // The writes of the applied tail are only in the open batch.
+  rewriter_.reset();
+  store::WriteBuffer& buffer = database_.emplace(staging_.path).get_buffer();
+  store::LogStore log_store(buffer);
+  log = log_store.load_state();
+  const paxos::LogIndex applied_index = store::StateStore(buffer).get_state().applied_index();
+  log_store.write_state({.truncate_from = truncate_log_tail(log, applied_index, hashes), .state = log.state});
+  buffer.submit_batch();
+  read_source(log, summary_.change_time_ms);
 }
 
 std::pair<pb::PaxosCheckpoint, int64_t> MemberRestore::import_backup(const fs::path& backup_file) {
@@ -153,7 +174,7 @@ std::pair<pb::PaxosCheckpoint, int64_t> MemberRestore::import_backup(const fs::p
 
 StoreSummary MemberRestore::read_surviving_store(const fs::path& path, const StoreVisitor& visitor) const {
   const StagingDirectory scratch{directory_.get_path() / kSalvageName};
-  StoreSummary summary = read_store_summary(path, scratch.path, visitor);
+  StoreSummary summary = read_store_summary(path, scratch.path, omitted_entries_, visitor);
   summary.change_time_ms = read_change_time_ms(path);
   return summary;
 }

@@ -38,6 +38,10 @@ class MemberRestore {
   const StoreSummary& get_summary() const { return summary_; }
   // Throws as read_store_summary() does.
   StoreSummary read_surviving_store(const std::filesystem::path& path, const StoreVisitor& visitor) const;
+  // From now on, the logs of the source and of each surviving store end before the first of `hashes`. Invalidates the
+  // result of get_source().
+  void omit_log_entries(const EntryHashes& hashes);
+  const EntryHashes& get_omitted_entries() const { return omitted_entries_; }
   // True for the entries of a data directory that a restore creates only for itself.
   static bool is_scratch_name(std::string_view name) { return name == kStagingName || name == kSalvageName; }
 
@@ -55,6 +59,9 @@ class MemberRestore {
   // If the previous store has kReplacedName, archives it, or moves it back if no store has replaced it.
   void resolve_replacement() const;
 
+  // `log` is that of the source, which is open.
+  void read_source(const paxos::StoredState& log, int64_t time_ms);
+
   // Returns the backup's checkpoint and creation time.
   std::pair<pb::PaxosCheckpoint, int64_t> import_backup(const std::filesystem::path& backup_file);
 
@@ -70,6 +77,7 @@ class MemberRestore {
   std::optional<store::BlockingDatabase> database_;
   std::optional<HistoryRewriter> rewriter_;
   StoreSummary summary_;
+  EntryHashes omitted_entries_;
 };
 
 }  // namespace clustermap::replica

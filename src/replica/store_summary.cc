@@ -17,15 +17,19 @@ pb::ResultBlock read_result_block(const store::History& history, uint64_t block_
 }
 
 // The writes of the log's entries stay in the open batch, which is never submitted.
-StoreSummary open_and_summarize(const fs::path& path, Mode mode, const StoreVisitor& visitor) {
+StoreSummary open_and_summarize(const fs::path& path, Mode mode, const EntryHashes& omitted_entries,
+                                const StoreVisitor& visitor) {
   store::BlockingDatabase database(path, mode);
   store::StateStore store(database.get_buffer());
-  const paxos::StoredState log = store::LogStore(database.get_buffer()).load_state();
-  const CommandIndex chosen_index = store.get_state().installed_command_index();
-  apply_log_tail(store, log);
+  paxos::StoredState log = store::LogStore(database.get_buffer()).load_state();
+  const paxos::LogIndex applied_index = store.get_state().applied_index();
+  truncate_log_tail(log, applied_index, omitted_entries);
+  std::vector<TailState> tail_states = trace_log_tail(store, log);
 
   StoreSummary summary = summarize_store(store, find_last_configuration(log));
-  summary.chosen_index = chosen_index;
+  summary.chosen_index = tail_states.front().command_index;
+  summary.chosen_prefix = make_chosen_prefix(log, applied_index);
+  summary.tail_states = std::move(tail_states);
   summary.last_position = {log.checkpoint.position().ballot(), log.checkpoint.position().index()};
   if (!log.entries.empty()) summary.last_position = {log.entries.back()->ballot(), log.entries.back()->index()};
   summary.is_intact = log.state.intact();
@@ -66,7 +70,7 @@ bool is_prefix_sealed(const fs::path& path, const std::map<fs::path, size_t>& pr
 
 // Changes the store at `path`. Returns nullopt if it has no correctable byte, or if the corrected store is unreadable.
 std::optional<StoreSummary> correct_and_summarize(const fs::path& path, const std::string& damage,
-                                                  const StoreVisitor& visitor) {
+                                                  const EntryHashes& omitted_entries, const StoreVisitor& visitor) {
   std::vector<fs::path> files(fs::directory_iterator(path), fs::directory_iterator{});
   std::erase_if(files, [](const fs::path& file) { return file.extension() != ".log"; });
   std::ranges::sort(files, {}, [](const fs::path& file) { return std::pair(file.native().size(), file); });
@@ -84,7 +88,7 @@ std::optional<StoreSummary> correct_and_summarize(const fs::path& path, const st
   std::optional<StoreSummary> summary;
   for (const Mode mode : {Mode::kReadOnly, Mode::kSalvage}) {
     try {
-      summary = open_and_summarize(path, mode, visitor);
+      summary = open_and_summarize(path, mode, omitted_entries, visitor);
       summary->corrected_byte_count = corrected_byte_count;
       summary->damage = damage;
       if (mode == Mode::kReadOnly && is_prefix_sealed(path, prefix_sizes)) summary->damage.clear();
@@ -97,11 +101,11 @@ std::optional<StoreSummary> correct_and_summarize(const fs::path& path, const st
 }
 
 StoreSummary salvage_and_summarize(const fs::path& path, const fs::path& scratch_path, const std::string& damage,
-                                   const StoreVisitor& visitor) {
+                                   const EntryHashes& omitted_entries, const StoreVisitor& visitor) {
   copy_to_scratch(path, scratch_path);
-  if (auto summary = correct_and_summarize(scratch_path, damage, visitor)) return std::move(*summary);
+  if (auto summary = correct_and_summarize(scratch_path, damage, omitted_entries, visitor)) return std::move(*summary);
   copy_to_scratch(path, scratch_path);
-  StoreSummary summary = open_and_summarize(scratch_path, Mode::kSalvage, visitor);
+  StoreSummary summary = open_and_summarize(scratch_path, Mode::kSalvage, omitted_entries, visitor);
   summary.damage = damage;
   return summary;
 }
@@ -143,7 +147,8 @@ StoreSummary summarize_store(const store::StateStore& store, const pb::PaxosConf
   return summary;
 }
 
-StoreSummary read_store_summary(const fs::path& path, const fs::path& scratch_path, const StoreVisitor& visitor) {
+StoreSummary read_store_summary(const fs::path& path, const fs::path& scratch_path, const EntryHashes& omitted_entries,
+                                const StoreVisitor& visitor) {
   StoreSummary summary;
   if (is_partly_created(path)) {
     summary.path = path;
@@ -152,9 +157,9 @@ StoreSummary read_store_summary(const fs::path& path, const fs::path& scratch_pa
   }
   if (!fs::exists(path / "CURRENT")) throw store::CorruptionError("its file CURRENT is missing");
   try {
-    summary = open_and_summarize(path, Mode::kReadOnly, visitor);
+    summary = open_and_summarize(path, Mode::kReadOnly, omitted_entries, visitor);
   } catch (const store::CorruptionError& error) {
-    summary = salvage_and_summarize(path, scratch_path, error.what(), visitor);
+    summary = salvage_and_summarize(path, scratch_path, error.what(), omitted_entries, visitor);
     if (summary.installed_epoch == 0) throw;
   }
   summary.path = path;

@@ -4,8 +4,7 @@
 #include <functional>
 #include <set>
 
-#include "paxos/types.h"
-#include "store/state_store.h"
+#include "replica/log_tail.h"
 
 namespace clustermap::replica {
 
@@ -19,7 +18,9 @@ struct StoreSummary {
   CommandIndex chosen_index;  // The last command that is known to be chosen.
   // Ballot and index. Of two logs of one history, that with the greater position has every chosen entry of the other.
   std::pair<uint64_t, uint64_t> last_position;
-  std::string first_chain_hash;  // Of the bootstrap's result. Empty if that is trimmed.
+  pb::PaxosCheckpoint chosen_prefix;   // Of the log. Empty if it is unknown.
+  std::vector<TailState> tail_states;  // As trace_log_tail() returns them. Only of a surviving store.
+  std::string first_chain_hash;        // Of the bootstrap's result. Empty if that is trimmed.
   int64_t last_command_time_ms = 0;
   int64_t change_time_ms = 0;
   std::set<MemberId> removed_member_ids;
@@ -39,7 +40,8 @@ using StoreVisitor = std::function<void(const store::StateStore&)>;
 
 // Reads a closed store without changing it. A damaged one is salvaged in `scratch_path`, which the caller deletes.
 // Throws std::runtime_error if no part of it is readable. The last call of `visitor` has the summarized store.
+// The tail of its log ends before the first of `omitted_entries`.
 StoreSummary read_store_summary(const std::filesystem::path& path, const std::filesystem::path& scratch_path,
-                                const StoreVisitor& visitor);
+                                const EntryHashes& omitted_entries, const StoreVisitor& visitor);
 
 }  // namespace clustermap::replica
