@@ -256,6 +256,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restarted majority waited for its lagging member's history](history-download-delayed-quorum.md)
 - [A restore accepted a directory of no member](restore-accepted-a-wrong-directory.md)
 - [A restore applied a revocation a second time](restore-repeated-a-revocation.md)
+- [A restore applied log entries that a later ballot had replaced](restore-applied-a-replaced-log-tail.md)
 - [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
 - [A restore denied the restoring member's own key](restore-denied-its-own-key.md)
 - [A restore did not check its records](restore-did-not-check-records.md)

@@ -30,4 +30,7 @@ would put cancelled commands into effect.
 optional field `omitted_entries`. An entry that no input contradicts still takes effect, also if it was cancelled: a cache
 shows nothing of an entry that only changes tokens, and neither file disproves a creation.
 
+**Open.** Without any later input, no fix exists: the survivor's files are the same whether the others chose the entry or replaced it,
+and omitting it would lose an acknowledged command. `test_cancelled_entry_has_no_effect_without_a_later_input` is the expected failure.
+
 **Test.** `tests/integration/test_restore_log_tails.py`.

@@ -9,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
+from harness.known_issues import check_promise, mark_known_issue
 from harness.subscribers import fill_cache
 from harness.tokens import create_token, hash_token
 from test_restore import list_items, save_backup, write_cache
@@ -161,3 +162,15 @@ def test_chosen_entry_is_kept_beside_a_later_cache_and_token_file(create_cluster
     cluster.start()
     assert_access(cluster, "destination", "rotated", token)
     assert cluster.members[0].get(f"/v1/commands/{REQUEST_ID}").status == 200
+
+
+@mark_known_issue("no input shows that the entry was replaced")
+def test_cancelled_entry_has_no_effect_without_a_later_input(create_cluster, tmp_path):
+    cluster, _ = prepare_cluster(create_cluster, tmp_path)
+    survivor_directory = create_log_tail(cluster, tmp_path, is_chosen=False)
+    cancel_batch(cluster)
+    replace_member_directory(cluster.members[0], survivor_directory)
+
+    restore_member(cluster, "--from-survivor")
+    cluster.start()
+    check_promise(list_items(cluster, "clients")[-1]["instance_ids"] == ["source"], "the cancelled batch took effect")
