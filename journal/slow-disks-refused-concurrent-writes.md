@@ -29,4 +29,4 @@ duration, and an fsync above 3.5 s exceeds the limit. `tests/simulation/scenario
 failures for the first and the last case.
 
 An independent model killed, paused and stalled members after an fsync of 3 s, and saw no lost write, no wrongly fresh answer and no
-margin from one slow member. It found that the margin [outlasted the slow disks](slow-disk-margin-outlasts-idle-time.md) in an idle cluster.
+margin from one slow member. It found that the margin [outlasts the slow disks](slow-disk-margin-outlasts-idle-time.md) in an idle cluster.

@@ -35,15 +35,6 @@ void SyncMonitor::update_progress() {
     }
     if (has_synced || status.durable_index >= status.last_index) progress.wait_start_time = context_.now;
   }
-  remeasure_slow_disks();
-}
-
-// Only a vote measures a disk, so an idle cluster would keep the margin after its disks have recovered.
-void SyncMonitor::remeasure_slow_disks() {
-  const paxos::LogIndex commit_index = context_.core.get_commit_index();
-  if (std::exchange(commit_index_, commit_index) != commit_index || commit_index < context_.core.get_last_index())
-    write_time_ = context_.now;
-  if (context_.slow_disk_margin > Duration::zero() && context_.now - write_time_ >= kIdleProbeDelay) propose_probe();
 }
 
 void SyncMonitor::propose_probe() {

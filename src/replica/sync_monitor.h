@@ -27,7 +27,6 @@ class SyncMonitor {
   // A longer sync was a stall, because no write waits for it.
   static constexpr Duration kMaxSyncDuration = std::chrono::seconds(8);
   static constexpr Duration kProbeInterval = std::chrono::milliseconds(250);
-  static constexpr Duration kIdleProbeDelay = std::chrono::seconds(10);
 
   struct Progress {
     paxos::LogIndex durable_index;
@@ -38,14 +37,10 @@ class SyncMonitor {
     Duration stall_timeout = kStallTimeout;  // Plus the duration of the last sync.
   };
 
-  void remeasure_slow_disks();
-
   const Context& context_;
   std::map<MemberId, Progress> voters_;
   Duration next_probe_time_{};
   paxos::LogIndex probe_index_ = 0;
-  paxos::LogIndex commit_index_ = 0;
-  Duration write_time_{};  // When `commit_index_` last advanced, or the log last had an unchosen entry.
 };
 
 }  // namespace clustermap::replica
