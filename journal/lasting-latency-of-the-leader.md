@@ -14,7 +14,8 @@ The same runs were then stale for 7 and 4 samples.
 
 **Cost.** If all of the leader's links queue for over 1 s during 10 s, there may be one useless election in 10 minutes, with its backoff.
 
-**What remains.** At 0.7 s, followers are stale at times and the leader stays. The rule needs the leader and most followers on 0.5.
+**What remains.** At 0.7 s, the leader stayed, until [the timeout was lowered](slow-leader-stayed-below-one-second.md).
+The rule needs the leader and most followers on 0.5.
 
 A subscriber's own link is another matter. It measures the 3 s of freshness from its request, so no protocol without synchronized
 clocks can be fresh above that round trip. In both releases, a client was fresh in 39 of 40 samples at 2 s, in about half at 2.7 s and

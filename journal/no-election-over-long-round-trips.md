@@ -18,8 +18,10 @@ A backoff was the alternative. It needs several failed ballots, and keeps a long
 **Cost.** A candidate or a new leader notices the loss of its majority up to one round trip later. No message or format changes.
 
 **Limits.** The target of a leader transfer has no earlier replies, so over such links it fails and an ordinary election follows.
-A candidate of 0.4 still gives up.
+A candidate of 0.4 still gives up, and [can block the others](old-member-blocks-long-election.md). The fix also
+[kept a slow leader](slow-leader-stayed-below-one-second.md) at first.
 
 **Tests.** `LongRoundTrip` in `tests/simulation/scenarios/long_round_trip_test.cc`, with round trips of 0.45 to 2 s, and `SlowMajority` in
 `leader_monitor_test.cc`. `LastingLatency.OfAllMembersCausesNoElection` had passed only because its first step of latency deposed the
 leader and no other was elected. It now adds the latency gradually, and checks the leader and the chosen entries.
+`OfAllMembersAfterASuddenStepCausesAtMostOneElection` keeps the sudden step.

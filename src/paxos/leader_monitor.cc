@@ -7,8 +7,9 @@ namespace clustermap::paxos {
 namespace {
 
 constexpr Duration kRoundTripTimeout = std::chrono::seconds(5);
-// A follower's read barrier takes two round trips, so above this one its relay is stale.
-constexpr Duration kLastingRoundTripTimeout = std::chrono::seconds(1);
+// A follower's read barrier takes two to three round trips, and times out after 1.5 s.
+constexpr Duration kMinLastingTimeout = std::chrono::milliseconds(400);
+constexpr Duration kMaxLastingTimeout = std::chrono::seconds(1);
 constexpr Duration kLastingDuration = std::chrono::seconds(10);
 // The slow link may be this member's, and the replies must not saturate it.
 constexpr Duration kPreVoteInterval = std::chrono::seconds(1);
@@ -54,10 +55,14 @@ void LeaderMonitor::poll_progress(bool has_leader) {
   const Duration commit_delay =
       context_.now - commit_time_ - 2 * sync_duration_ - std::max(round_trip_time, Duration::zero());
   const Duration commit_timeout = context_.settings.max_disk_lag;
-  if (round_trip_time < kLastingRoundTripTimeout) fast_link_time_ = context_.now;
+  // A pre-vote counts within `election_timeout`, and an echo waits up to `heartbeat_interval` in the leader. Below
+  // their sum, equally slow links would cause an election.
+  const Duration lasting_timeout = std::clamp(context_.settings.election_timeout + context_.settings.heartbeat_interval,
+                                              kMinLastingTimeout, kMaxLastingTimeout);
+  if (round_trip_time < lasting_timeout) fast_link_time_ = context_.now;
   // The lower timeout causes at most one election in kBackoffLifetime.
   const bool is_delay_lasting = timeout_factor_ == 1 && context_.now - fast_link_time_ >= kLastingDuration;
-  const Duration round_trip_timeout = is_delay_lasting ? kLastingRoundTripTimeout : kRoundTripTimeout;
+  const Duration round_trip_timeout = is_delay_lasting ? lasting_timeout : kRoundTripTimeout;
   if (round_trip_time >= round_trip_timeout || commit_delay >= commit_timeout) last_delay_time_ = context_.now;
   if (context_.now - last_delay_time_ >= kBackoffLifetime) timeout_factor_ = 1;
 

@@ -72,5 +72,19 @@ TEST_P(LongRoundTrip, SustainedWritesApply) {
   EXPECT_EQ(std::ranges::count_if(requests, is_applied), 120);
 }
 
+// The round trip is near the election timeout, so a follower's pre-vote may count.
+class EqualRoundTrips : public Scenario {};
+INSTANTIATE_TEST_SUITE_P(Seeds, EqualRoundTrips, testing::Range(0, 12));
+
+TEST_P(EqualRoundTrips, CauseNoElection) {
+  const paxos::Ballot ballot = get_core(leader).get_ballot();
+  for (int step = 1; step <= 10; ++step) {
+    cluster.get_network().set_conditions({.latency = (170ms + GetParam() * 5ms) * step / 10, .jitter = 1ms});
+    scheduler.run_for(500ms);
+  }
+  scheduler.run_for(40s);
+  EXPECT_EQ(get_core(leader).get_ballot(), ballot);
+}
+
 }  // namespace
 }  // namespace clustermap::simulation

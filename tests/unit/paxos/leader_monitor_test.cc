@@ -106,7 +106,7 @@ TEST_F(OverdueLeader, RepeatedSaturationOfAllLinksCausesOneElection) {
   EXPECT_EQ(change_count, 1);
 }
 
-// The parameter is the round trip. Above 1 s, a follower's reads take longer than a relay stays fresh.
+// The parameter is the round trip. From 0.5 s, a follower's reads may time out.
 class LastingLatency : public OverdueLeader, public testing::WithParamInterface<Duration> {
  protected:
   // Returns the number of leader changes. The latency grows gradually, so that no member seems silent.
@@ -116,7 +116,7 @@ class LastingLatency : public OverdueLeader, public testing::WithParamInterface<
 
   Duration latency{};
 };
-INSTANTIATE_TEST_SUITE_P(RoundTrips, LastingLatency, testing::Values(1200ms, 2500ms, 4500ms));
+INSTANTIATE_TEST_SUITE_P(RoundTrips, LastingLatency, testing::Values(500ms, 800ms, 950ms, 1200ms, 2500ms, 4500ms));
 
 TEST_P(LastingLatency, OfTheLeaderCausesOneElection) {
   is_delivered = [](const Packet& packet) { return packet.sender_id != 1; };
@@ -142,6 +142,15 @@ TEST_P(LastingLatency, OfAllMembersCausesNoElection) {
   EXPECT_GT(members[3].chosen_payloads.size(), 550);
 }
 
+// The first step of latency equals the election timeout, so the leader may step down.
+TEST_P(LastingLatency, OfAllMembersAfterASuddenStepCausesAtMostOneElection) {
+  partition_network({});
+  EXPECT_LE(run_load(60s, [&] { deliver_with_latency(latency = std::min<Duration>(latency + 10ms, GetParam() / 2)); }),
+            1);
+  EXPECT_NE(find_leader(), 0);
+  EXPECT_GT(members[3].chosen_payloads.size(), 450);
+}
+
 // The round trip between any two members exceeds the election timeout, and that of member 1 exceeds 1 s.
 class SlowMajority : public OverdueLeader {
  protected:
@@ -151,11 +160,12 @@ class SlowMajority : public OverdueLeader {
     run_load(duration, [&] {
       for (Packet& packet : std::exchange(withheld_packets, {})) {
         if (is_dropped && is_dropped(packet)) continue;
-        const Duration max_latency = packet.sender_id == 1 || packet.receiver_id == 1 ? 700ms : 200ms;
+        const Duration max_latency = get_max_latency(packet.sender_id, packet.receiver_id);
         packets_by_due_time.emplace(now + std::min<Duration>(now / 10, max_latency), std::move(packet));
       }
       while (!packets_by_due_time.empty() && packets_by_due_time.begin()->first <= now) {
         const Packet packet = std::move(packets_by_due_time.extract(packets_by_due_time.begin()).mapped());
+        if (is_ignored_by_previous_release(packet)) continue;
         get_core(packet.receiver_id).handle_message(packet.sender_id, packet.message);
       }
     });
@@ -174,8 +184,42 @@ class SlowMajority : public OverdueLeader {
     return members[3].chosen_payloads.size() - previous_count;
   }
 
+  // In release 0.4, a late reply of the previous phase does not count as contact.
+  bool is_ignored_by_previous_release(const Packet& packet) {
+    if (packet.receiver_id != previous_release_id) return false;
+    const State state = get_core(packet.receiver_id).get_state();
+    return (state == State::kCandidate && packet.message.has_pre_vote_reply()) ||
+           (state == State::kLeader && packet.message.has_promise());
+  }
+
+  std::function<Duration(MemberId, MemberId)> get_max_latency = [](MemberId sender_id, MemberId receiver_id) {
+    return sender_id == 1 || receiver_id == 1 ? 700ms : 200ms;
+  };
+  MemberId previous_release_id = 0;
   std::multimap<Duration, Packet> packets_by_due_time;
 };
+
+// The sites are {1}, {2, 3} and {4, 5}. The duration exceeds the lifetime of the backoff.
+TEST_F(SlowMajority, ThreeDistantSitesKeepTheLeader) {
+  get_max_latency = [](MemberId sender_id, MemberId receiver_id) {
+    return sender_id / 2 == receiver_id / 2 ? 0ms : 200ms;
+  };
+  const Ballot ballot = get_core(1).get_ballot();
+  run_with_latency(11min);
+  EXPECT_EQ(get_core(3).get_ballot(), ballot);
+}
+
+TEST_F(SlowMajority, WritesSucceedAfterTheLossOfTheLeaderIfALowIdRunsThePreviousRelease) {
+  previous_release_id = 2;
+  EXPECT_EQ(count_entries_after_cut({2, 3, 4, 5}), 100);
+}
+
+// Expected failure: member 5 has the highest ballot in every round, and gives up before its first promise.
+TEST_F(SlowMajority, WritesSucceedAfterTheLossOfTheLeaderIfTheHighestIdRunsThePreviousRelease) {
+  previous_release_id = 5;
+  const size_t chosen_count = count_entries_after_cut({2, 3, 4, 5});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(chosen_count, 0), "chosen_count");
+}
 
 // A candidate would depose the leader and then fail.
 TEST_F(SlowMajority, FollowersWithTooSlowLinksForAnElectionKeepTheLeader) {
