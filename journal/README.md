@@ -339,7 +339,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [An empty sender was recorded as the origin of a snapshot](empty-sender-became-import-origin.md)
 - [An enroller changed the rack of an existing agent](enroller-changed-agent-rack.md)
 - [An epoch from `published.bin` hid the history](recovered-epoch-hid-the-history.md)
-- [An idle cluster kept the timeouts of slow disks](slow-disk-margin-outlasts-idle-time.md)
+- [An idle cluster keeps the timeouts of slow disks](slow-disk-margin-outlasts-idle-time.md)
 - [An idle cluster with slow disks refused key denials and removals](slow-disks-refused-key-denial.md)
 - [An ignored status report left the earlier one in force](delayed-status-report-left-earlier-one.md)
 - [An import resumed, or deleted, the progress of another file from its path](import-resumed-another-file.md)
@@ -390,6 +390,8 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Names that the host resolves did not resolve](slow-name-server.md)
 - [No PG peered after a restore](restore-blocked-peering.md)
 - [No election succeeded while round trips exceeded the election timeout](no-election-over-long-round-trips.md)
+- [A leader with a round trip of 0.6 to 1 s stayed, and its followers turned stale](slow-leader-stayed-below-one-second.md)
+- [A member of 0.4 with the highest id prevents elections over long round trips](old-member-blocks-long-election.md)
 - [One cut link between followers failed their barriers](barrier-behind-cut-link.md)
 - [One fast clock erased the request ids of a majority](fast-clock-erased-request-ids.md)
 - [One import deleted the progress of another from the same path](imports-from-one-path-shared-progress.md)
