@@ -3,6 +3,8 @@
 #include <ares.h>
 #include <fmt/core.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <deque>
@@ -23,6 +25,23 @@ constexpr std::chrono::milliseconds kFailureLifetime{500};
 constexpr int kServerTimeoutMs = 200;
 constexpr int kRoundCount = 5;
 constexpr int kSlowServerTimeoutMs = 5000;  // glibc's default.
+
+// c-ares 1.18 sends over TCP with writev(), which raises SIGPIPE in the application if the server has closed the
+// connection. It sets no options on a socket from these functions.
+constexpr ares_socket_functions kSocketFunctions{
+    .asocket = [](int family, int type, int protocol,
+                  void*) { return socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol); },
+    .aclose = [](ares_socket_t socket, void*) { return close(socket); },
+    .aconnect = [](ares_socket_t socket, const sockaddr* address, ares_socklen_t size,
+                   void*) { return connect(socket, address, size); },
+    .arecvfrom = [](ares_socket_t socket, void* buffer, size_t capacity, int flags, sockaddr* sender,
+                    ares_socklen_t* sender_size,
+                    void*) { return recvfrom(socket, buffer, capacity, flags, sender, sender_size); },
+    .asendv =
+        [](ares_socket_t socket, const iovec* buffers, int buffer_count, void*) {
+          const msghdr message{.msg_iov = const_cast<iovec*>(buffers), .msg_iovlen = static_cast<size_t>(buffer_count)};
+          return sendmsg(socket, &message, MSG_NOSIGNAL);
+        }};
 
 bool is_negative_answer(int status) { return status == ARES_ENOTFOUND || status == ARES_ENODATA; }
 
@@ -82,6 +101,7 @@ class Resolver::Query {
     const int mask = ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_LOOKUPS | ARES_OPT_SOCK_STATE_CB |
                      ARES_OPT_DOMAINS | (options.flags != 0 ? ARES_OPT_FLAGS : 0);
     if (const int status = ares_init_options(&channel_, &options, mask); status == ARES_SUCCESS) {
+      ares_set_socket_functions(channel_, &kSocketFunctions, nullptr);
       query_next_name();
     } else {
       names_.clear();

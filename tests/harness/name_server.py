@@ -21,6 +21,8 @@ class NameServer:
         self.delay_s = 0  # Of each response.
         self.is_udp_dropped = False
         self.is_udp_truncated = False
+        self.resets_connections = False  # Sends FIN and then RST, after which a write raises SIGPIPE.
+        self.reset_count = 0
         self._listener = socket.create_server((host, 53))
         threading.Thread(target=self._accept_connections, daemon=True).start()
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
@@ -39,7 +41,17 @@ class NameServer:
 
     def _accept_connections(self):
         while True:
-            threading.Thread(target=self._serve_connection, args=(self._listener.accept()[0],), daemon=True).start()
+            connection = self._listener.accept()[0]
+            if self.resets_connections:
+                self._reset_connection(connection)
+            else:
+                threading.Thread(target=self._serve_connection, args=(connection,), daemon=True).start()
+
+    def _reset_connection(self, connection):
+        with connection, contextlib.suppress(OSError):
+            connection.shutdown(socket.SHUT_WR)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.reset_count += 1
 
     def _serve_connection(self, connection):
         with connection, contextlib.suppress(OSError):

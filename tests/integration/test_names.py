@@ -11,6 +11,7 @@ import pytest
 
 from faults.injection.network import UNSHARE_COMMAND
 from harness import BINARY_DIRECTORY, wait_until
+from harness.agents import create_key_file
 from harness.library import LineProcess
 from harness.name_server import TYPE_AAAA, NameServer
 
@@ -150,6 +151,19 @@ def test_option_use_vc_selects_tcp(site):
     site.name_server.is_udp_dropped = True
     site.start_members()
     site.wait_for_local_commit()
+
+
+@run_in_namespace
+def test_reset_by_a_name_server_raises_no_sigpipe(site):
+    site.resolver_file.write_text("nameserver 127.0.0.3\noptions use-vc\n")
+    site.name_server.resets_connections = True
+    create_key_file(site.directory / "key.pem")
+    command = [BINARY_DIRECTORY / "allocation-driver", "client.toml", "key.pem", "", ""]
+    drivers = [LineProcess(command, cwd=site.directory, stdin=subprocess.PIPE) for _ in range(10)]
+    server = site.name_server
+    wait_until(lambda: server.reset_count >= 1000 or any(driver.poll() for driver in drivers), "1000 resets", 90)
+    for driver in drivers:
+        driver.expect_clean_exit()
 
 
 @run_in_namespace
