@@ -40,6 +40,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   }
   // An exception from `work`, as for a lack of memory, becomes the failure `io_error`, and the connections start again.
   void run_or_restart(const std::function<void()>& work);
+  // What run_or_restart() does after an exception with the message `cause`.
+  void restart_connections(const char* cause);
 
   // These six are thread-safe, and also work in a child of fork(), where the map is stale.
   ClusterMap get_map() const { return source_.get_map(); }
@@ -112,7 +114,6 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   bool check_idleness() override;
 
   void start_connections();
-  void restart_connections(const char* cause);
   // Releases what `state` does not use. The caller creates `reader_` or `direct_`.
   void set_state(SourceState state);
   void schedule_direct_connection(net::Clock::duration delay, SectionMask sections);

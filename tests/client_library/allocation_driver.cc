@@ -2,7 +2,8 @@
 // interface. Each input line has two numbers: how many further calls of operator new succeed on the main thread, and on
 // the others. The response is the epoch of the last update. The line `fetch EPOCH` calls clustermap_fetch_past_map(),
 // and its response is the name of the result. `fetch-and-fail EPOCH COUNT` does the same, and after COUNT further calls
-// on the main thread, operator new fails until clustermap_process_events() returns.
+// on the main thread, operator new fails until clustermap_process_events() returns. `fail-and-fetch EPOCH COUNT` lets
+// only COUNT calls succeed within clustermap_fetch_past_map() itself.
 #include <clustermap/clustermap.h>
 #include <poll.h>
 #include <unistd.h>
@@ -63,6 +64,12 @@ int main(int argument_count, char** arguments) {
     }
     if (descriptors[0].revents == 0) continue;
     if (!(std::cin >> first_word >> second_number)) break;
+    if (int64_t budget = 0; first_word == "fail-and-fetch" && std::cin >> budget) {
+      main_allocation_budget = budget;
+      std::cout << fetch_past_map(client, second_number) << '\n' << std::flush;
+      main_allocation_budget = INT64_MAX;
+      continue;
+    }
     if (first_word.starts_with("fetch")) {
       // A fetch is not subject to the budget of an earlier `fetch-and-fail`.
       const int64_t budget = is_failure_transient ? main_allocation_budget.exchange(INT64_MAX) : 0;

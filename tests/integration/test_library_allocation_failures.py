@@ -80,6 +80,24 @@ def test_past_map_request_is_answered_after_failed_allocations(host, start_drive
         wait_until(lambda: fetch_past_map(driver, old_epoch) == "ok", "the past map", timeout_s)
 
 
+def test_client_recovers_from_failed_allocations_within_a_fetch(host, start_driver):
+    """Each driver runs out of memory at another allocation of clustermap_fetch_past_map(), except for the last."""
+    old_epoch = advance_epoch(host.cluster)
+    epoch = advance_epoch(host.cluster)
+    drivers = [start_driver() for _ in range(40)]
+    for driver in drivers:
+        wait_for_update(driver, epoch)
+    responses = [driver.exchange_line(f"fail-and-fetch {old_epoch} {budget}") for budget, driver in enumerate(drivers)]
+    epoch = advance_epoch(host.cluster)
+    # The library would replace a lost request at its deadline, 30 s after its start.
+    deadline = time.monotonic() + 20
+    for driver in drivers:
+        timeout_s = max(1, deadline - time.monotonic())
+        wait_until(lambda: fetch_past_map(driver, old_epoch) == "ok", "the past map", timeout_s)
+        wait_for_update(driver, epoch)
+    assert set(responses) == {"io_error", "pending"} and responses[-1] == "pending"
+
+
 def fetch_past_map(driver, epoch):
     response = driver.exchange_line(f"fetch {epoch}")
     assert response in ("ok", "pending", "io_error")

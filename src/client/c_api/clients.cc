@@ -65,8 +65,18 @@ clustermap_error call_in_own_process(const clustermap_client* client, const auto
   });
 }
 
+// Calls `method`, which may send. Any exception but a ClientError leaves the connections in an unknown state.
+void send_or_restart(clustermap_client* client, auto method, auto&& argument) try {
+  std::invoke(method, *client->subscription, std::forward<decltype(argument)>(argument));
+} catch (const ClientError&) {
+  throw;
+} catch (const std::exception& error) {
+  client->subscription->restart_connections(error.what());
+  throw;
+}
+
 clustermap_error change_notices(clustermap_client* client, const auto& change) {
-  return call_in_own_process(client, [&] { client->subscription->change_notices(change); });
+  return call_in_own_process(client, [&] { send_or_restart(client, &Subscription::change_notices, change); });
 }
 
 // Replaces `current` with `expected` unless that is in progress or done. Returns CLUSTERMAP_OK once it has a map.
@@ -80,9 +90,10 @@ clustermap_error poll_past_map(clustermap_client* client, std::shared_ptr<cluste
   const auto get_key = [](const auto& entry) { return std::tie(entry.epoch, entry.first_epoch, entry.pgs); };
   if (!current || get_key(*current) != get_key(expected) || (!current->result && current->deadline < now)) {
     expected.deadline = request.deadline = now + kPastMapTimeout;
-    current = std::make_shared<clustermap_client::PastMapRequest>(std::move(expected));
-    request.on_result = [current](Result<ClusterMap> result) { current->result = std::move(result); };
-    client->subscription->request_past_map(request);
+    const auto started = std::make_shared<clustermap_client::PastMapRequest>(std::move(expected));
+    request.on_result = [started](Result<ClusterMap> result) { started->result = std::move(result); };
+    send_or_restart(client, &Subscription::request_past_map, request);
+    current = started;  // Comes last, so that the next call after an exception starts the request again.
   }
   if (!current->result) return CLUSTERMAP_PENDING;
   if (!*current->result) get_value_or_throw(*std::exchange(current, nullptr)->result);
@@ -94,7 +105,8 @@ clustermap_error request_acting_set(clustermap_client* client, const clustermap_
   return call_in_own_process(client, [&] {
     const ActingRequest request =
         make_acting_request(get_stored_map(map), client->subscription->get_daemon_id(), pool_id, pg, daemons);
-    client->subscription->change_peering_requests([&](auto& requests) { requests.add_request(request); });
+    send_or_restart(client, &Subscription::change_peering_requests,
+                    [&](auto& requests) { requests.add_request(request); });
   });
 }
 
@@ -249,7 +261,8 @@ clustermap_error clustermap_withdraw_failure_report(clustermap_client* client, u
 clustermap_error clustermap_confirm_alive(clustermap_client* client, uint64_t epoch) {
   return call_in_own_process(client, [&] {
     check_alive_epoch(client->subscription->get_map(), epoch);
-    client->subscription->change_peering_requests([&](auto& requests) { requests.confirm_alive(epoch); });
+    send_or_restart(client, &Subscription::change_peering_requests,
+                    [&](auto& requests) { requests.confirm_alive(epoch); });
   });
 }
 
@@ -279,6 +292,7 @@ clustermap_error clustermap_report_status(clustermap_client* client, uint64_t ep
                             pg.byte_count,
                             pg.last_clean_epoch});
     }
-    client->subscription->report_status(encode_status_report(report, client->subscription->get_map().get_epoch()));
+    send_or_restart(client, &Subscription::report_status,
+                    encode_status_report(report, client->subscription->get_map().get_epoch()));
   });
 }

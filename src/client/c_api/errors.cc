@@ -51,6 +51,8 @@ clustermap_error report_exception() {
     return report_error(to_c_error(parse_error_code(error.get_code())), error.what());
   } catch (const std::system_error& error) {
     return report_error(CLUSTERMAP_IO_ERROR, error.what());
+  } catch (const std::bad_alloc& error) {
+    return report_error(CLUSTERMAP_IO_ERROR, error.what());
   } catch (const std::exception& error) {
     return report_error(CLUSTERMAP_INTERNAL, error.what());
   }
