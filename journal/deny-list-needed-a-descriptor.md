@@ -21,10 +21,7 @@ subscriber closes its links to relays until it can read the file.
 The cost is one thread per second while a process is at its limit and the file exists. In the second case the
 subscriber is stale, even if the change names another key.
 
-## What remains
-
-From reading: `ca.pem` is not reloaded this way, so a process whose socket takes its last descriptor keeps the previous
-authorities.
+`ca.pem` had [the same bug](authorities-needed-a-descriptor.md).
 
 ## Test
 

@@ -1,6 +1,7 @@
 #include "net/tls_context.h"
 
 #include <openssl/err.h>
+#include <openssl/pem.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +9,7 @@
 #include "base/revocation.h"
 #include "net/check_allocation.h"
 #include "net/denied_keys.h"
+#include "net/initialize_tls.h"
 #include "os/files.h"
 #include "os/fork_blocker.h"
 
@@ -20,10 +22,15 @@ std::atomic<bool> is_logging_enabled = false;
 
 // OpenSSL's exit handler would otherwise run before the destructor of a global variable that owns a connection, and
 // while the thread of that connection still runs.
-[[gnu::constructor]] void disable_openssl_cleanup() { OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr); }
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  // Comes before OpenSSL creates its pthread key, whose destructor takes a global lock without a ForkBlocker.
+  os::ForkBlocker::set_thread_exit_handler(release_tls_thread_state);
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 std::string read_contents(const TlsFiles& files) {
-  return os::read_file(files.ca_file) + (files.identity_file.empty() ? "" : os::read_file(files.identity_file));
+  const std::string identity = files.identity_file.empty() ? "" : os::read_file(files.identity_file);
+  return os::read_file_despite_descriptor_limit(files.ca_file) + identity;
 }
 
 bool has_revocation(const RecordReader* records, std::string_view subject) {
@@ -54,7 +61,27 @@ void check_certificate_name(X509* certificate, const std::string& expected_name,
       fmt::format("the certificate in {} has the name {:?}, expected {:?}", file.string(), name, expected_name));
 }
 
+// SSL_CTX_load_verify_file() for the contents of the file, so that it needs no descriptor.
+int load_authorities(SSL_CTX* context, std::string_view pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(
+      check_allocation(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size()))), BIO_free);
+  const auto free_items = [](STACK_OF(X509_INFO) * items) { sk_X509_INFO_pop_free(items, X509_INFO_free); };
+  char empty_passphrase[] = "";  // Prevents a prompt on the terminal.
+  const std::unique_ptr<STACK_OF(X509_INFO), decltype(free_items)> items(
+      PEM_X509_INFO_read_bio(input.get(), nullptr, nullptr, empty_passphrase));
+  if (!items) return 0;
+  X509_STORE* store = SSL_CTX_get_cert_store(context);
+  for (int index = 0; index < sk_X509_INFO_num(items.get()); ++index) {
+    X509* authority = sk_X509_INFO_value(items.get(), index)->x509;
+    if (authority != nullptr && (X509_STORE_add_cert(store, authority) != 1 || !is_fully_decoded(authority))) return 0;
+  }
+  if (sk_X509_OBJECT_num(X509_STORE_get0_objects(store)) > 0) return 1;
+  ERR_raise(ERR_LIB_X509, X509_R_NO_CERTIFICATE_OR_CRL_FOUND);
+  return 0;
+}
+
 std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mode) {
+  const std::string authorities = os::read_file_despite_descriptor_limit(files.ca_file);
   const os::ForkBlocker fork_blocker;
   std::shared_ptr<SSL_CTX> context(check_allocation(SSL_CTX_new(TLS_method())), os::kForkSafeDeleter<SSL_CTX_free>);
   SSL_CTX* handle = context.get();
@@ -74,12 +101,7 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   // Every peer already has the CA certificate; sending it would only cost the peer a parse.
   SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
-  check_loaded(SSL_CTX_load_verify_file(handle, files.ca_file.c_str()), "CA certificate", files.ca_file);
-  const auto* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(handle));
-  for (int index = 0; index < sk_X509_OBJECT_num(authorities); ++index) {
-    X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, index));
-    check_loaded(authority == nullptr || is_fully_decoded(authority) ? 1 : 0, "CA certificate", files.ca_file);
-  }
+  check_loaded(load_authorities(handle, authorities), "CA certificate", files.ca_file);
   if (const auto& file = files.identity_file; !file.empty()) {
     check_loaded(SSL_CTX_use_certificate_chain_file(handle, file.c_str()), "certificate", file);
     check_loaded(SSL_CTX_use_PrivateKey_file(handle, file.c_str(), SSL_FILETYPE_PEM), "private key", file);
@@ -178,10 +200,10 @@ void TlsContext::reload_files() {
 // Keeps the loaded certificate, so that an unusable identity file does not keep a retired CA trusted.
 void TlsContext::reload_authorities() try {
   if (files_.identity_file.empty()) return;
-  std::string contents = os::read_file(files_.ca_file);
+  std::string contents = os::read_file_despite_descriptor_limit(files_.ca_file);
   if (contents == loaded_ca_contents_) return;
-  const os::ForkBlocker fork_blocker;
   std::shared_ptr<SSL_CTX> context = load_context({.ca_file = files_.ca_file}, mode_);
+  const os::ForkBlocker fork_blocker;
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context_.get(), static_cast<void*>(&chain));
   check_loaded(SSL_CTX_use_cert_and_key(context.get(), SSL_CTX_get0_certificate(context_.get()),

@@ -29,6 +29,9 @@ std::atomic<Clock::time_point> fork_deadline = Clock::time_point::max();  // Of 
 thread_local Clock::time_point own_fork_deadline;
 thread_local int nesting_depth = 0;
 
+void (*thread_exit_handler)() = nullptr;
+pthread_key_t thread_exit_key;
+
 void wait_for_value(const std::atomic<int>& variable, int expected) {
   for (int value = variable; value != expected; value = variable) variable.wait(value);
 }
@@ -86,6 +89,7 @@ ForkBlocker::ForkBlocker() {
   static std::once_flag registration;
   std::call_once(registration, register_handlers);
   if (nesting_depth++ > 0) return;
+  if (thread_exit_handler != nullptr) pthread_setspecific(thread_exit_key, &thread_exit_key);
   ++blocking_thread_count;
   if (pending_fork_count == 0) return;
   unblock_forks();
@@ -97,6 +101,15 @@ ForkBlocker::ForkBlocker() {
 ForkBlocker::~ForkBlocker() {
   if (nesting_depth == 1) unblock_forks();
   --nesting_depth;
+}
+
+// glibc runs the destructors in key order, and a new key is the lowest unused one.
+void ForkBlocker::set_thread_exit_handler(void (*handler)()) {
+  const auto run_handler = [](void*) {
+    thread_exit_handler();
+    pthread_setspecific(thread_exit_key, nullptr);  // The handler's own ForkBlocker must not cause another call.
+  };
+  if (pthread_key_create(&thread_exit_key, run_handler) == 0) thread_exit_handler = handler;
 }
 
 }  // namespace clustermap::os

@@ -11,6 +11,10 @@ class ForkBlocker {
   ForkBlocker();
   ForkBlocker(const ForkBlocker&) = delete;
   ~ForkBlocker();
+
+  // Runs `handler` at the exit of each thread that creates a ForkBlocker, before the destructors of the pthread keys
+  // that are created after this call. Call it once, before any such thread starts.
+  static void set_thread_exit_handler(void (*handler)());
 };
 
 // A deleter that calls `free_object` within a ForkBlocker.

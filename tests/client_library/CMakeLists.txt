@@ -24,6 +24,13 @@ add_executable(forking-client forking_client.cc)
 target_link_libraries(forking-client PRIVATE clustermap::client ${CMAKE_DL_LIBS})
 set_target_properties(forking-client PROPERTIES ENABLE_EXPORTS ON)
 
+add_executable(exiting-thread-client exiting_thread_client.cc)
+target_compile_definitions(exiting-thread-client PRIVATE LIBRARY_FILE="$<TARGET_FILE:clustermap::client>")
+target_include_directories(exiting-thread-client PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(exiting-thread-client PRIVATE OpenSSL::Crypto ${CMAKE_DL_LIBS})
+set_target_properties(exiting-thread-client PROPERTIES ENABLE_EXPORTS ON)
+add_dependencies(exiting-thread-client clustermap::client)
+
 add_executable(fork-handler-client fork_handler_client.c)
 target_compile_definitions(fork-handler-client PRIVATE _GNU_SOURCE)
 target_link_libraries(fork-handler-client PRIVATE clustermap::client)
