@@ -17,12 +17,28 @@ namespace {
 
 std::atomic<int64_t> main_allocation_budget = INT64_MAX;
 std::atomic<int64_t> other_allocation_budget = INT64_MAX;
+bool is_failure_transient = false;
 
 const char* fetch_past_map(clustermap_client* client, uint64_t epoch) {
   clustermap_map map;
   const clustermap_error error = clustermap_fetch_past_map(client, epoch, nullptr, &map);
   if (error == CLUSTERMAP_OK) clustermap_release_map(&map);
   return clustermap_get_error_name(error);
+}
+
+void run_fetch_command(clustermap_client* client, const std::string& command, uint64_t epoch) {
+  int64_t count = 0;
+  if (command != "fetch") std::cin >> count;
+  if (command == "fail-and-fetch") main_allocation_budget = count;
+  // A fetch is not subject to the budget of an earlier `fetch-and-fail`.
+  const int64_t budget = is_failure_transient ? main_allocation_budget.exchange(INT64_MAX) : 0;
+  std::cout << fetch_past_map(client, epoch) << '\n' << std::flush;
+  if (is_failure_transient) main_allocation_budget = budget;
+  if (command == "fail-and-fetch") main_allocation_budget = INT64_MAX;
+  if (command == "fetch-and-fail") {
+    is_failure_transient = true;
+    main_allocation_budget = count;
+  }
 }
 
 }  // namespace
@@ -54,7 +70,6 @@ int main(int argument_count, char** arguments) {
   pollfd descriptors[] = {{0, POLLIN, 0}, {clustermap_get_descriptor(client), POLLIN, 0}};
   std::string first_word(32, ' ');  // Reading into it allocates no memory.
   int64_t second_number = 0;
-  bool is_failure_transient = false;
   for (uint64_t epoch = 0;;) {
     poll(descriptors, 2, -1);
     clustermap_process_events(client);
@@ -64,21 +79,8 @@ int main(int argument_count, char** arguments) {
     }
     if (descriptors[0].revents == 0) continue;
     if (!(std::cin >> first_word >> second_number)) break;
-    if (int64_t budget = 0; first_word == "fail-and-fetch" && std::cin >> budget) {
-      main_allocation_budget = budget;
-      std::cout << fetch_past_map(client, second_number) << '\n' << std::flush;
-      main_allocation_budget = INT64_MAX;
-      continue;
-    }
-    if (first_word.starts_with("fetch")) {
-      // A fetch is not subject to the budget of an earlier `fetch-and-fail`.
-      const int64_t budget = is_failure_transient ? main_allocation_budget.exchange(INT64_MAX) : 0;
-      std::cout << fetch_past_map(client, second_number) << '\n' << std::flush;
-      if (is_failure_transient) main_allocation_budget = budget;
-      if (first_word == "fetch-and-fail" && std::cin >> second_number) {
-        is_failure_transient = true;
-        main_allocation_budget = second_number;
-      }
+    if (first_word.find("fetch") != std::string::npos) {
+      run_fetch_command(client, first_word, second_number);
       continue;
     }
     main_allocation_budget = std::stoll(first_word);

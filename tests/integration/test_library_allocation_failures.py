@@ -64,36 +64,39 @@ def test_first_connection_survives_failed_allocations(host, allocator, stride):
         subprocess.run([BINARY_DIRECTORY / "first-connection-driver", *arguments], check=True)
 
 
-def test_past_map_request_is_answered_after_failed_allocations(host, start_driver):
-    """Each driver runs out of memory at another allocation for the pages of its request."""
+def start_drivers_after_an_epoch(host, start_driver, driver_count):
+    """Returns an epoch and drivers whose first map is later."""
     old_epoch = advance_epoch(host.cluster)
     epoch = advance_epoch(host.cluster)
-    drivers = [start_driver() for _ in range(32)]
+    drivers = [start_driver() for _ in range(driver_count)]
     for driver in drivers:
         wait_for_update(driver, epoch)
-    for index, driver in enumerate(drivers):
-        assert driver.exchange_line(f"fetch-and-fail {old_epoch} {3 * index}") == "pending"
+    return old_epoch, drivers
+
+
+def wait_for_past_maps(drivers, old_epoch):
     # The library would replace a lost request at its deadline, 30 s after its start.
     deadline = time.monotonic() + 20
     for driver in drivers:
         timeout_s = max(1, deadline - time.monotonic())
         wait_until(lambda: fetch_past_map(driver, old_epoch) == "ok", "the past map", timeout_s)
+
+
+def test_past_map_request_is_answered_after_failed_allocations(host, start_driver):
+    """Each driver runs out of memory at another allocation for the pages of its request."""
+    old_epoch, drivers = start_drivers_after_an_epoch(host, start_driver, 32)
+    for index, driver in enumerate(drivers):
+        assert driver.exchange_line(f"fetch-and-fail {old_epoch} {3 * index}") == "pending"
+    wait_for_past_maps(drivers, old_epoch)
 
 
 def test_client_recovers_from_failed_allocations_within_a_fetch(host, start_driver):
     """Each driver runs out of memory at another allocation of clustermap_fetch_past_map(), except for the last."""
-    old_epoch = advance_epoch(host.cluster)
-    epoch = advance_epoch(host.cluster)
-    drivers = [start_driver() for _ in range(40)]
-    for driver in drivers:
-        wait_for_update(driver, epoch)
+    old_epoch, drivers = start_drivers_after_an_epoch(host, start_driver, 40)
     responses = [driver.exchange_line(f"fail-and-fetch {old_epoch} {budget}") for budget, driver in enumerate(drivers)]
     epoch = advance_epoch(host.cluster)
-    # The library would replace a lost request at its deadline, 30 s after its start.
-    deadline = time.monotonic() + 20
+    wait_for_past_maps(drivers, old_epoch)
     for driver in drivers:
-        timeout_s = max(1, deadline - time.monotonic())
-        wait_until(lambda: fetch_past_map(driver, old_epoch) == "ok", "the past map", timeout_s)
         wait_for_update(driver, epoch)
     assert set(responses) == {"io_error", "pending"} and responses[-1] == "pending"
 
