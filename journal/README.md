@@ -141,6 +141,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A cancellation answered `rejected`, and the command was then applied](cancellation-rejected-then-applied.md)
 - [A cancellation's 5 s started again](cancellation-waited-twice.md)
 - [A candidate that needed a stalled disk blocked every election](stalled-candidate.md)
+- [A child that was forked during a thread's exit hung in OpenSSL](fork-during-thread-exit.md)
 - [A client in a global variable crashed at exit](global-client-at-exit.md)
 - [A client showed an owner, but was not protected](owner-without-protection.md)
 - [A client whose sections changed never left a stale relay](changed-sections-behind-stale-relay.md)
@@ -160,6 +161,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A download of the log repeated its bytes](log-download-repeated-its-bytes.md)
 - [A download restarted without end on a slow link](snapshot-restarted-on-slow-link.md)
 - [A drain of daemons in maintenance ignored the step limit](drain-in-maintenance-ignored-steps.md)
+- [A failed allocation in a sending call left a C client stale](sending-call-without-memory.md)
 - [A failed certificate reload was only logged](silent-certificate-reload-failure.md)
 - [A failed history read disconnected the agent every 5 s](history-read-disconnects-agent.md)
 - [A failed lookup of the request id made a refusal final](failed-lookup-made-a-refusal-final.md)
@@ -189,6 +191,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A lagging member kept a source with a hung disk or a slow link](catch-up-kept-a-faulty-source.md)
 - [A lasting latency hid the age of notices](lasting-latency-hides-notice-age.md)
 - [A leader that could not commit was never replaced](leader-without-commit-progress.md)
+- [A leader with a round trip of 0.6 to 1 s stayed, and its followers turned stale](slow-leader-stayed-below-one-second.md)
 - [A leader with a round trip of 1 to 5 s left every subscriber stale](lasting-latency-of-the-leader.md)
 - [A learner that never started blocked the recovery of all voters](learner-blocked-recovery.md)
 - [A library call in an exit handler overwrote the heap](library-call-in-exit-handler.md)
@@ -199,6 +202,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A malformed deny list left a running subscriber without a source](malformed-deny-list-at-reconnection.md)
 - [A malformed deny list made the Python client keep a retired CA](python-client-kept-retired-ca.md)
 - [A malformed hello blocked a relay on a full log pipe](protobuf-bypassed-the-log-queue.md)
+- [A member of 0.4 with the highest id prevents elections over long round trips](old-member-blocks-long-election.md)
 - [A member of another release refused the retry of a finalization](finalization-retry-refused-by-other-release.md)
 - [A member reloaded a certificate that its own CA file rejects](untrusted-certificate-was-reloaded.md)
 - [A member that missed a restore stopped the restored cluster](old-member-stopped-a-restored-cluster.md)
@@ -211,6 +215,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A member without quorum denied a valid token](stale-node-denied-a-credential.md)
 - [A move by copy ended the quorum while one member was down](move-by-copy-ended-the-quorum.md)
 - [A moved member that had booted kept its old certificate](moved-member-kept-its-old-certificate.md)
+- [A name server ended a C application with SIGPIPE](name-server-raised-sigpipe.md)
 - [A new import counted its own batches as resumed](new-import-counted-as-resumed.md)
 - [A new leader booted isolated daemons](new-leader-booted-isolated-daemons.md)
 - [A new leader counted dead daemons as copies](new-leader-counted-dead-daemons.md)
@@ -227,6 +232,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A pool that had left its daemons blocked no erasure](moved-pool-counted-as-unplaced.md)
 - [A power loss after a restore ended the restored quorum](restored-store-was-not-synced.md)
 - [A power loss erased the evidence of a member's votes](unsynced-progress-mark.md)
+- [A process at its descriptor limit kept its previous authorities](authorities-needed-a-descriptor.md)
 - [A process that was paused during its boot took the id back](paused-boot-takes-id-back.md)
 - [A rack without PGs counted as cut off](rack-without-pgs-counted-as-cut-off.md)
 - [A rack's relay blocked features, and an enroller's agent spoke for daemons](invented-sessions-and-enrolled-agents.md)
@@ -390,8 +396,6 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Names that the host resolves did not resolve](slow-name-server.md)
 - [No PG peered after a restore](restore-blocked-peering.md)
 - [No election succeeded while round trips exceeded the election timeout](no-election-over-long-round-trips.md)
-- [A leader with a round trip of 0.6 to 1 s stayed, and its followers turned stale](slow-leader-stayed-below-one-second.md)
-- [A member of 0.4 with the highest id prevents elections over long round trips](old-member-blocks-long-election.md)
 - [One cut link between followers failed their barriers](barrier-behind-cut-link.md)
 - [One fast clock erased the request ids of a majority](fast-clock-erased-request-ids.md)
 - [One import deleted the progress of another from the same path](imports-from-one-path-shared-progress.md)
