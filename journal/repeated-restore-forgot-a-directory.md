@@ -7,7 +7,7 @@ backup with that key and without the directory, made the key valid again.
 
 **Cause.** A restore recorded only the credentials of its own source, and the older backup lacked this one.
 
-**Fix.** A restore writes the records of each store and `tokens.bin` that it used from another directory to
+**Fix.** A restore writes the records of each store and `tokens.bin` that it used to
 `survivors/` in its member's directory. Later restores read them as they read archived stores. The first fix put them in the data
 directory, so they were lost with that one disk. They are now beside `tokens.bin`, and the runbook copies them to every member.
 

@@ -18,8 +18,7 @@ denied in the result, a restore of several members stops before it changes anyth
 cache or a `revocations.bin`, and the restore kept all of them.
 
 **A repeated restore.** One that was repeated before the member's first quorum revived the lifted denials of its `revocations.bin`,
-because the first restore had replaced the store beside it. A restore now writes the new history's revocations to its member's
-file, as the first quorum would.
+because the first restore had replaced the store beside it. A restore now removes the lifted denials from its member's file.
 
 **Test.** `tests/integration/test_restore_denied_keys.py`.
 

@@ -1,15 +1,17 @@
-# A restore with a cache revived a lifted fence
+# A store with a trimmed audit trail revived a lifted fence
 
-**Found by.** A model testing the fixes of repeated restores.
+**Found by.** A model reviewing [the fix for unaudited repetitions](restore-overrode-an-unaudited-repetition.md), which caused it.
+No release has it.
 
-**Symptom.** A member stopped between the addition of a fence and its removal. A restore with a later cache and that
-member's directory added the fence again.
+**Symptom.** A restore missed a restored history's store, and its cluster lifted a fence. The next restore read that store, whose
+audit trail was trimmed, and added the fence again.
 
-**Cause.** The cache's range of commands ended at its newest version, and a removal leaves no version.
+**Cause.** The trimmed commands may have repeated the fence. A lifting leaves no version, so it did not show as the later command.
 
-**Fix.** The range also covers the chosen commands of every store of the cache's history whose epoch is earlier. It
-excludes the rest of that store's log, whose indexes another leader may have used for a fence that the cache lacks.
+**Fix.** The fence stays lifted if a later history's audit trail has the `blocklist.remove`, or if a state without the fence had it
+and differs from that store only by later histories. The copies in `survivors/` keep those commands' indexes.
 
-**Cost.** None.
+**Limit.** Without either, as with only a cache of the lifting history, an earlier history may have lifted it. The fence then
+returns, and the restore names it.
 
-**Test.** `tests/integration/test_restore_branches.py`: `test_store_that_is_older_than_the_cache_adds_no_lifted_fence`.
+**Test.** `test_trimmed_store_revives_no_fence_that_a_later_history_has_lifted` in `tests/integration/test_restore_repetitions.py`.

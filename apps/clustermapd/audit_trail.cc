@@ -14,10 +14,19 @@ void visit_results(const store::History& history, const std::function<bool(const
   } while (request.first_command_index() != 0);
 }
 
-bool is_restore_result(const pb::CommandResult& result) {
-  return result.kind() == pb::Command::REPAIR &&
-         get_text(nlohmann::json::parse(result.body(), nullptr, /*allow_exceptions=*/false), "type") ==
-             "cluster.restore";
+std::optional<std::map<std::string, bool>> find_repaired_keys(const pb::CommandResult& result) {
+  const auto description = nlohmann::json::parse(result.body(), nullptr, /*allow_exceptions=*/false);
+  const std::string type = get_text(description, "type");
+  std::map<std::string, bool> is_deleted;
+  if (type == "cluster.restore" || type == "repair.rebuild" || type.starts_with("revocation.")) return is_deleted;
+  if (type != "repair") return std::nullopt;
+  for (const bool is_deletion : {false, true}) {
+    for (const nlohmann::json& key : description.value(is_deletion ? "delete" : "put", nlohmann::json::array())) {
+      if (!key.is_string()) return std::nullopt;
+      is_deleted[key.get<std::string>()] = is_deletion;
+    }
+  }
+  return is_deleted.empty() ? std::nullopt : std::optional(is_deleted);
 }
 
 std::string get_text(const nlohmann::json& command, const char* name) {

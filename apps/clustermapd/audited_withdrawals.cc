@@ -41,9 +41,11 @@ AuditedWithdrawals find_audited_withdrawals(const store::History& history, const
       if (is_applied_body && result.body().empty()) return false;
       first_read_index = result.command_index();
       const bool is_in_range = contains_index(ranges, first_read_index);
-      // The trail lacks the writes of a repair. A restore has the same kind, but its start states show its writes.
-      if (is_in_range && !result.has_error() && result.kind() == pb::Command::REPAIR)
-        has_opaque_command |= !is_restore_result(result);
+      // The trail lacks the values that a repair has written.
+      if (is_in_range && !result.has_error() && result.kind() == pb::Command::REPAIR) {
+        const auto repaired_keys = find_repaired_keys(result);
+        has_opaque_command |= !repaired_keys || !repaired_keys->empty();
+      }
       if (is_applied_body &&
           may_contain_pattern(result.body(), {"client.revoke\"", "\"agent.", "daemon.replace\"", "daemon.remove\""})) {
         const auto command = nlohmann::json::parse(result.body(), nullptr, /*allow_exceptions=*/false);

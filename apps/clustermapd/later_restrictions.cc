@@ -156,6 +156,7 @@ auto read_agent_key(const fb::AgentT& agent) { return agent.public_key; }
 struct UnauditedCommands {
   const RecordSet* records;
   IndexRange range;
+  const State* state = nullptr;  // That of `records`, unless they are a cache's.
 };
 
 int64_t get_expiry_time_ms(const fb::BlocklistEntry& entry) {
@@ -174,8 +175,7 @@ class RestrictionFinder {
     std::vector<State> states(survivors.begin(), survivors.end());
     const CacheLineage cache = read_cache_lineage(records_, source_.lineage);
     earlier_surviving_ranges_ = cache.surviving_ranges;
-    earlier_epochs_ = cache.earlier_epochs;
-    if (cache.first_epoch <= epoch_) earlier_epochs_.emplace(cache.first_epoch, epoch_);
+    set_earlier_epochs(cache, restored);
     if (restored.cache_epoch) {
       cache_range_ = cache.range;
       // A deletion leaves no version, but the cache has every chosen command of an earlier epoch of its history.
@@ -361,12 +361,13 @@ class RestrictionFinder {
       }
     }
     for (const UnauditedCommands& commands : unaudited_commands_) {
-      visit_tables<fb::BlocklistEntry>(*commands.records, map::kBlocklistPrefix,
-                                       [&](auto key, auto, const auto& entry) {
-                                         if (entry.version() <= commands.range.first && !records_.find_record(key) &&
-                                             !is_repeated_fence_replaced(*commands.records, key, commands.range.second))
-                                           add_entry(key, entry, first_index_);
-                                       });
+      visit_tables<fb::BlocklistEntry>(
+          *commands.records, map::kBlocklistPrefix, [&](auto key, auto, const auto& entry) {
+            if (entry.version() <= commands.range.first && !records_.find_record(key) &&
+                !is_repeated_fence_replaced(*commands.records, key, commands.range.second) &&
+                !is_fence_lifted_later(commands, key, entry.version()))
+              add_entry(key, entry, first_index_);
+          });
     }
     for (const RecordSet& records : unrelated_maps) {
       visit_tables<fb::BlocklistEntry>(records, map::kBlocklistPrefix,
@@ -432,7 +433,8 @@ class RestrictionFinder {
     CacheLineage lineage{.range = {first_index_, first_index_},
                          .earlier_ranges = earlier_ranges_,
                          .surviving_ranges = inputs_.surviving,
-                         .earlier_epochs = earlier_epochs_};
+                         .earlier_epochs = earlier_epochs_,
+                         .final_epochs = final_epochs_};
     lineage.surviving_ranges.merge(earlier_surviving_ranges_);
     LaterRestrictions restrictions{std::move(writes_), {}, std::move(inputs_), std::move(start_state_writes_), lineage};
     for (const auto& [title, names] : names_) {
@@ -446,6 +448,13 @@ class RestrictionFinder {
   }
 
  private:
+  void set_earlier_epochs(const CacheLineage& cache, const RestoredState& restored) {
+    earlier_epochs_ = cache.earlier_epochs;
+    if (cache.first_epoch <= epoch_) earlier_epochs_.emplace(cache.first_epoch, epoch_);
+    final_epochs_ = cache.final_epochs;
+    if (restored.cache_epoch || !restored.has_unsealed_epoch) final_epochs_.insert(epoch_);
+  }
+
   // Finds the commands of the source that a cache of another history lacks.
   void find_replaced_ranges(const std::vector<State>& states) {
     if (!earlier_ranges_) {
@@ -479,13 +488,14 @@ class RestrictionFinder {
       const IndexRanges kept_ranges = subtract_ranges(state.lineage.ranges, state.lineage.inputs.replaced);
       for (const IndexRange& range :
            subtract_ranges(kept_ranges, {{state.repetitions.unaudited_index + 1, UINT64_MAX - 1}})) {
-        if (range.first != 1 && range.first < range.second) unaudited_commands_.push_back({&state.records, range});
+        if (range.first != 1 && range.first < range.second)
+          unaudited_commands_.push_back({&state.records, range, &state});
       }
       // An earlier restore has these commands only from a cache.
       for (const IndexRange& range : state.lineage.inputs.cached) {
         if (range.first != 1 && !contains_index(state.lineage.ranges, range.second) &&
             !contains_index(state.lineage.inputs.surviving, range.second) && !has_store(range, 0))
-          unaudited_commands_.push_back({&state.records, range});
+          unaudited_commands_.push_back({&state.records, range, &state});
       }
     }
     if (cache_range_ && cache_range_->first != 1 && !has_store(*cache_range_, epoch_))
@@ -540,19 +550,22 @@ class RestrictionFinder {
     if (shared_ranges.empty() || absence_index > shared_ranges.rbegin()->second ||
         has_cache_started_with(subject, Credential()))
       return;
-    if (!shared_credentials_) {
-      // The cache may also descend from commands of the unsealed epoch after the last shared one.
-      const auto next_range = earlier_epochs_.upper_bound({source_.epoch, UINT64_MAX});
-      shared_credentials_.emplace(
-          history_, shared_ranges,
-          next_range == earlier_epochs_.begin() ? UINT64_MAX : std::prev(next_range)->second + 2);
-    }
+    if (!shared_credentials_) shared_credentials_.emplace(history_, shared_ranges, find_first_unshared_epoch());
     if (!shared_credentials_->may_contain_key(subject.name, absence_index)) return;
     StartState shared = states.back();
     shared.version = shared_ranges.rbegin()->second;
     if (const auto known = std::ranges::find(states, shared.version, &StartState::version); known != states.end())
       shared.access_digest = known->access_digest;
     states.push_back(std::move(shared));
+  }
+
+  // Returns an epoch of the source from which the cache has no writes, or UINT64_MAX.
+  uint64_t find_first_unshared_epoch() const {
+    const auto next_range = earlier_epochs_.upper_bound({source_.epoch, UINT64_MAX});
+    if (next_range == earlier_epochs_.begin()) return UINT64_MAX;
+    const uint64_t shared_epoch = std::prev(next_range)->second;
+    // Otherwise, the cache may also descend from unsealed commands of the next epoch.
+    return final_epochs_.contains(shared_epoch) ? shared_epoch + 1 : shared_epoch + 2;
   }
 
   void add_input(const State& state) {
@@ -1009,12 +1022,29 @@ class RestrictionFinder {
            });
   }
 
+  // Whether a command after `commands` has lifted their entry `key` of `version`. Without an audit trail, that follows
+  // if a state had the entry, and differs from theirs only by later commands. A cache's last command is unknown.
+  bool is_fence_lifted_later(const UnauditedCommands& commands, std::string_view key, uint64_t version) const {
+    return std::ranges::any_of(states_, [&](const State& other) {
+      if (!other.has_published_sections || other.records.find_record(key)) return false;
+      const auto removal = other.repetitions.lifted_fences.find(std::string(key));
+      if (removal != other.repetitions.lifted_fences.end() && removal->second > commands.range.second) return true;
+      if (commands.state == nullptr || other.lineage.unrecorded_input_end != 0 ||
+          other.lineage.inputs.cached != commands.state->lineage.inputs.cached || !other.had_published_version(version))
+        return false;
+      const IndexRanges own_ranges =
+          subtract_ranges(other.list_published_ranges(), commands.state->list_published_ranges());
+      return !own_ranges.empty() && own_ranges.begin()->first > commands.range.second;
+    });
+  }
+
   const State source_;
   const RecordSet& records_;
   const store::History& history_;  // Of `source_`.
   const uint64_t epoch_;           // Of `records_`.
   const uint64_t first_index_;
   IndexRanges earlier_epochs_;            // Those from which `records_` are known to descend.
+  std::set<uint64_t> final_epochs_;       // As in CacheLineage.
   IndexRanges earlier_surviving_ranges_;  // What the restores from which `records_` descend have read.
   std::optional<IndexRange> cache_range_;
   std::optional<IndexRanges> earlier_ranges_;  // The commands from which `records_` descend, if all are known.

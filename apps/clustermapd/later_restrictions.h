@@ -25,6 +25,7 @@ struct RestoredState {
   RecordSet records;  // Those of `source`, or with the published ones of a cache.
   std::optional<uint64_t> cache_epoch;
   const store::History& history;  // Of `source`.
+  bool has_unsealed_epoch;        // `source` has published writes after its last sealed epoch.
 };
 
 struct LaterRestrictions {

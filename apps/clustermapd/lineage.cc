@@ -114,7 +114,8 @@ std::string encode_cache_lineage(const CacheLineage& lineage) {
   nlohmann::json fields{{"first_index", lineage.range.first},
                         {"surviving", lineage.surviving_ranges},
                         {"first_epoch", lineage.first_epoch},
-                        {"earlier_epochs", lineage.earlier_epochs}};
+                        {"earlier_epochs", lineage.earlier_epochs},
+                        {"final_epochs", lineage.final_epochs}};
   if (lineage.earlier_ranges) fields["earlier"] = *lineage.earlier_ranges;
   return fields.dump();
 }
@@ -137,6 +138,7 @@ CacheLineage read_cache_lineage(const RecordSet& records, const Lineage& source)
     lineage.surviving_ranges = fields.value("surviving", IndexRanges());
     lineage.first_epoch = fields.value("first_epoch", UINT64_MAX);
     lineage.earlier_epochs = fields.value("earlier_epochs", IndexRanges());
+    lineage.final_epochs = fields.value("final_epochs", std::set<uint64_t>());
     return false;
   });
   return lineage;

@@ -49,6 +49,7 @@ struct CacheLineage {
   IndexRanges surviving_ranges{};             // As RestoreInputs::surviving, of the restores from which it descends.
   uint64_t first_epoch = UINT64_MAX;          // Of its own history, if that is known.
   IndexRanges earlier_epochs{};               // Those of other histories from which it is known to descend.
+  std::set<uint64_t> final_epochs{};          // The ends of `earlier_epochs` that no unsealed write followed.
 };
 
 // Returns the field `lineage` of the members' records.

@@ -25,6 +25,8 @@ void add_command(const nlohmann::json& command, uint64_t command_index, Repeated
   const std::string type = get_text(command, "type");
   if (type == "blocklist.add") {
     restrictions.fences.emplace(make_fence_key(command), command_index);
+  } else if (type == "blocklist.remove") {
+    restrictions.lifted_fences.emplace(make_fence_key(command), command_index);
   } else if (type == "client.assign") {
     restrictions.assignments.emplace(map::make_client_key(get_text(command, "name")), command_index);
   } else if (type == "client.set_keys" || type == "client.grant") {
@@ -94,7 +96,7 @@ RepeatedRestrictions find_repeated_restrictions(const store::StateStore& store) 
   visit_later_results(store.get_history(), first_index, [&](const pb::CommandResult& result) {
     unread_index = result.command_index() - 1;
     if (result.kind() != pb::Command::MAP || result.has_error() || !contains_index(ranges, result.command_index()) ||
-        !may_contain_pattern(result.body(), {"blocklist.add\"", "\"client.", "agent.add\""}))
+        !may_contain_pattern(result.body(), {"blocklist.add\"", "blocklist.remove\"", "\"client.", "agent.add\""}))
       return;
     const auto command = nlohmann::json::parse(result.body(), nullptr, /*allow_exceptions=*/false);
     add_command(command, result.command_index(), restrictions);

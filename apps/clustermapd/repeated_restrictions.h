@@ -17,6 +17,8 @@ struct RepeatedRestrictions {
   CommandIndexes agent_keys;
   // 0, or the last command that the audit trail lacks. It may have repeated any restriction.
   uint64_t unaudited_index = 0;
+  // The last `blocklist.remove` of each fence. It supersedes the unaudited repetitions of earlier histories.
+  CommandIndexes lifted_fences{};
 };
 
 // Reads the audit trail, as far as it is retained and intact.

@@ -322,7 +322,8 @@ class RestorePlan {
                                   find_repeated_restrictions(source_)},
                                  records_,
                                  cache_epoch_,
-                                 source_.get_history()};
+                                 source_.get_history(),
+                                 source_epoch_ != source_.get_state().epoch()};
     LaterRestrictions restrictions =
         find_later_restrictions(restored, files_.list_survivors(), files_.list_later_unrelated_maps(),
                                 history_.counters.command_index, history_.time_ms);
@@ -519,8 +520,8 @@ void restore_cluster(const NodeConfig& config, const RestoreOptions& options) {
   }
   try {
     // Only the store that the restore has replaced shows which entries of the previous file the source has lifted.
-    replica::write_revocations(config.file.parent_path(), plan.get_records());
-  } catch (const std::system_error& error) {
+    replica::remove_lifted_revocations(config.file.parent_path(), plan.get_records());
+  } catch (const std::runtime_error& error) {
     print_warning(fmt::format("{}; a restore before the first quorum may revive a lifted denial", error.what()));
   }
   fmt::print("{}\n", plan.describe_restore(Json::object()).dump(2));

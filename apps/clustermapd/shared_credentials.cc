@@ -27,7 +27,11 @@ void add_command(const nlohmann::json& command, std::map<std::string, bool>& is_
 // Returns false if the trail does not show which records `result` has created or deleted.
 bool try_add_result(const pb::CommandResult& result, std::map<std::string, bool>& is_deleted) {
   if (result.has_error()) return true;
-  if (result.kind() == pb::Command::REPAIR) return is_restore_result(result);
+  if (result.kind() == pb::Command::REPAIR) {
+    const auto repaired_keys = find_repaired_keys(result);
+    if (repaired_keys) is_deleted = *repaired_keys;
+    return repaired_keys.has_value();
+  }
   if (result.kind() != pb::Command::MAP) return true;
   if (!may_contain_pattern(result.body(), {"\"client.", "\"agent.", "daemon.create\"", "daemon.remove\""}))
     return !result.body().empty();

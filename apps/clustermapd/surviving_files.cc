@@ -127,10 +127,7 @@ void SurvivingFiles::add_survivor_copies(const fs::path& survivor_directory) {
 void SurvivingFiles::copy_survivors(const fs::path& own_directory) const {
   const std::vector<const StoreSummary*> stores = list_related_stores();
   for (const SurvivingRecords& survivor : list_survivors()) {
-    const fs::path directory = survivor.path.parent_path();
-    if (directory == own_directory || directory == own_directory / "data" ||
-        directory == get_survivor_directory(own_directory))
-      continue;
+    if (survivor.path.parent_path() == get_survivor_directory(own_directory)) continue;
     StoreSummary copy;
     copy.records = survivor.records;
     copy.counters.command_index = survivor.command_index;

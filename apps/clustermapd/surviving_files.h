@@ -29,7 +29,7 @@ class SurvivingFiles {
   bool precedes_source(const replica::StoreSummary& store) const;
   // The newest related store of each history, and the related token files.
   std::vector<SurvivingRecords> list_survivors() const;
-  // Writes those that are not from `own_directory` to that directory. Throws std::system_error.
+  // Writes them to the survivor directory of `own_directory`, unless they are from there. Throws std::system_error.
   void copy_survivors(const std::filesystem::path& own_directory) const;
   // The maps of other bootstraps that took commands after the source's last.
   std::vector<RecordSet> list_later_unrelated_maps() const;

@@ -38,6 +38,7 @@ void write_survivor_copy(const std::filesystem::path& member_directory, const re
       {"repeated_public_keys", repetitions.public_keys},
       {"repeated_agent_keys", repetitions.agent_keys},
       {"unaudited_index", repetitions.unaudited_index},
+      {"lifted_fences", repetitions.lifted_fences},
       {"first_chain_hash", std::vector<uint8_t>(survivor.first_chain_hash.begin(), survivor.first_chain_hash.end())}};
   pb::WriteSet write_set;
   survivor.records.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
@@ -74,9 +75,12 @@ std::pair<replica::StoreSummary, RepeatedRestrictions> read_survivor_copy(const 
   const auto read_indexes = [&](const char* name) {
     return header.value(name, RepeatedRestrictions::CommandIndexes());
   };
-  RepeatedRestrictions repetitions{read_indexes("repeated_fences"), read_indexes("repeated_assignments"),
-                                   read_indexes("repeated_public_keys"), read_indexes("repeated_agent_keys"),
-                                   header.value("unaudited_index", uint64_t{0})};
+  RepeatedRestrictions repetitions{read_indexes("repeated_fences"),
+                                   read_indexes("repeated_assignments"),
+                                   read_indexes("repeated_public_keys"),
+                                   read_indexes("repeated_agent_keys"),
+                                   header.value("unaudited_index", uint64_t{0}),
+                                   read_indexes("lifted_fences")};
   return {std::move(survivor), std::move(repetitions)};
 }
 

@@ -3,7 +3,7 @@
 #include "repeated_restrictions.h"
 #include "replica/store_summary.h"
 
-// A restore keeps the records that it has read in other members' directories. A later one may have a source with a
+// A restore keeps the records that it has read in the members' directories. A later one may have a source with a
 // credential that this one's source lacks, and that only those records show as withdrawn.
 namespace clustermap::server {
 

@@ -133,6 +133,21 @@ def test_restore_revives_no_denial_that_a_restored_history_has_lifted(create_clu
     check_promise(list_subjects(cluster) == [], "the key is denied again")
 
 
+def test_discarded_restore_leaves_no_denial(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    deny_key_hash(member, KEY_HASHES[0])
+    older_file = save_backup(cluster, tmp_path / "older")
+    assert member.send_request("DELETE", f"/v1/revocations/{KEY_HASHES[0]}").status == 200
+    newer_file = save_backup(cluster, tmp_path / "newer")
+    erase_machine(member)
+    restore_member(cluster, "--file", older_file)
+    shutil.rmtree(member.data_directory)
+    restore_member(cluster, "--file", newer_file)
+    cluster.start()
+    assert list_items(cluster, "revocations") == []
+
+
 def test_restore_stops_if_the_key_of_its_member_is_denied(create_cluster, tmp_path):
     cluster = create_cluster(member_count=3)
     member, *other_members = cluster.members

@@ -11,6 +11,7 @@ from harness.agents import create_key_file
 from test_restore import list_items, run_backup_command, save_backup, write_cache
 from test_restore_branches import create_daemon, list_daemon_keys, replace_daemon, restore_on_new_machine
 from test_restore_branches import assign_client, grant_key, reweight_daemon
+from test_restore_denied_keys import KEY_HASHES, deny_key_hash
 from test_restore_histories import copy_member, erase_machine, list_names, replace_member, restore_member
 
 
@@ -145,6 +146,7 @@ def test_preferred_cache_keeps_the_withdrawals_of_the_source(create_cluster, tmp
     set_agent("rekeyed", source_key)
     replace_daemon(cluster, 1, source_key)
     reweight_daemon(cluster, 2)
+    deny_key_hash(member, KEY_HASHES[0])  # Its kind is REPAIR, but it withdraws no credential.
     if evidence == "source_restore":
         restore_member(cluster, "--file", first_backup)
         cluster.start()
@@ -182,21 +184,23 @@ def test_preferred_cache_keeps_the_withdrawals_of_the_source(create_cluster, tmp
         assert list_daemon_keys(cluster) == [None, cache_key, cache_key]
 
 
+def wait_for_epoch(cluster, result):
+    wait_until(lambda: cluster.members[0].get_status()["epoch"] >= result["epoch"], "the epoch of the command")
+
+
 @pytest.mark.parametrize("is_trimmed", [False, True])
 def test_deletion_in_a_preferred_cache_applies_to_a_record_that_the_source_had(create_cluster, tmp_path, is_trimmed):
     cluster = create_cluster(member_count=1, settings={"replica": {"retained_results": 3}} if is_trimmed else {})
     old_key, new_key = (create_key_file(tmp_path / f"{name}.pem") for name in ("old", "new"))
 
-    def wait_for_epoch(result):
-        wait_until(lambda: cluster.members[0].get_status()["epoch"] >= result["epoch"], "the epoch of the command")
-
-    for name in ("revoked", "recreated"):
+    for name in ("assigned", "revoked", "recreated"):
         grant_key(cluster, name, old_key)
     cluster.apply_command({"type": "client.revoke", "name": "recreated"})
     add_agent(cluster, old_key)
     create_daemon(cluster, 1, old_key)
     first_backup = save_backup(cluster, tmp_path / "first")
-    wait_for_epoch(grant_key(cluster, "revoked", new_key))
+    wait_for_epoch(cluster, grant_key(cluster, "revoked", new_key))
+    assign_client(cluster, "assigned", "a")
     add_agent(cluster, new_key)
     reweight_daemon(cluster, 1)
     if is_trimmed:
@@ -204,10 +208,11 @@ def test_deletion_in_a_preferred_cache_applies_to_a_record_that_the_source_had(c
     # The retained epochs show these creations, even if the trail lacks the commands of the first backup.
     create_daemon(cluster, 2, old_key)
     for name in ("created", "recreated"):
-        wait_for_epoch(grant_key(cluster, name, old_key))
+        wait_for_epoch(cluster, grant_key(cluster, name, old_key))
     second_backup = save_backup(cluster, tmp_path / "second")
     restore_on_new_machine(cluster, "--file", first_backup)
-    cluster.apply_command({"type": "client.revoke", "name": "revoked"})
+    for name in ("assigned", "revoked"):
+        cluster.apply_command({"type": "client.revoke", "name": name})
     cluster.apply_command({"type": "agent.remove", "host": "h"})
     cluster.apply_command({"type": "daemon.remove", "id": 1, "force": True})
     write_cache(cluster, tmp_path / "cache")
@@ -221,3 +226,35 @@ def test_deletion_in_a_preferred_cache_applies_to_a_record_that_the_source_had(c
     restore_member(cluster, "--from-survivor")
     cluster.start()
     assert "revoked" in list_names(cluster, "clients")
+
+
+@pytest.mark.parametrize("evidence", ["audit_trail", "epochs"])
+def test_preferred_cache_deletes_no_client_that_its_history_never_had(create_cluster, tmp_path, evidence):
+    settings = {"replica": {"retained_results": 3}} if evidence == "epochs" else {}
+    cluster = create_cluster(member_count=1, settings=settings)
+    member = cluster.members[0]
+    key = create_key_file(tmp_path / "key.pem")
+    for name in ("repaired", "revoked"):
+        grant_key(cluster, name, key)
+    deny_key_hash(member, KEY_HASHES[0])
+    cluster.run_program("repair", "--config", member.config_file, "--delete", "a/client/repaired")
+    assert list_names(cluster, "clients") == ["revoked"]
+    wait_for_epoch(cluster, cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "cluster"}))
+    first_backup = save_backup(cluster, tmp_path / "first")
+    for name in ("created", "repaired"):
+        wait_for_epoch(cluster, grant_key(cluster, name, key))
+    assign_client(cluster, "revoked", "a")
+    if evidence == "epochs":
+        trim_audit_trail(cluster)
+    else:
+        # A restore retains no earlier epochs.
+        restore_member(cluster, "--from-survivor")
+        cluster.start()
+    second_backup = save_backup(cluster, tmp_path / "second")
+    restore_on_new_machine(cluster, "--file", first_backup)
+    cluster.apply_command({"type": "client.revoke", "name": "revoked"})
+    write_cache(cluster, tmp_path / "cache")
+    restore_on_new_machine(cluster, "--file", second_backup, "--cache", tmp_path / "cache", "--prefer-cache")
+    restore_member(cluster, "--file", second_backup)
+    cluster.start()
+    assert list_names(cluster, "clients") == ["created", "repaired"]

@@ -215,3 +215,24 @@ def test_withdrawal_outlives_the_disk_of_the_member_whose_restore_read_it(cluste
     member.terminate()
     shutil.rmtree(member.data_directory)
     assert "tokens that stay revoked (1): leaked" in restore_member(cluster, "--file", newer_backup).stderr
+
+
+@pytest.mark.parametrize("evidence", ["store", "token_file"])
+def test_survivors_directory_has_the_withdrawals_of_the_restoring_member(cluster, tmp_path, evidence):
+    member = cluster.start()
+    older_backup = save_backup(cluster, tmp_path / "older")
+    grant_key(cluster, "vm", create_key_file(tmp_path / "key.pem"))
+    create_token(cluster, "leaked", "admin")
+    newer_backup = save_backup(cluster, tmp_path / "newer")
+    cluster.apply_command({"type": "client.revoke", "name": "vm"})
+    cluster.apply_command({"type": "token.revoke", "name": "leaked"})
+    member.terminate()
+    if evidence == "token_file":
+        shutil.rmtree(member.data_directory)
+    restore_member(cluster, "--file", older_backup)
+    # The runbook gives each other member this directory.
+    shutil.copytree(member.directory / "survivors", tmp_path / "other/survivors")
+    shutil.copy(member.config_file, tmp_path / "other")
+    restore_on_new_machine(cluster, "--file", newer_backup, "--member-dir", tmp_path / "other")
+    assert list_names(cluster, "tokens") == ["admin"]
+    assert list_names(cluster, "clients") == ([] if evidence == "store" else ["vm"])

@@ -4,7 +4,7 @@ import pytest
 
 from harness.agents import create_key_file
 from test_restore import list_items, save_backup, write_cache
-from test_restore_branches import assign_client, grant_key
+from test_restore_branches import assign_client, grant_key, restore_on_new_machine
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
 from test_restore_later_evidence import add_agent, trim_audit_trail
 
@@ -173,4 +173,34 @@ def test_lost_history_overrides_no_repetition_that_the_last_audit_trail_lacks(cr
     restore_member(cluster, "--from-survivor", *inputs["store"])
     cluster.start()
     assert "keyed" in list_names(cluster, "clients") and len(list_items(cluster, "agents")) == 1
+    assert list_fences(cluster) == []
+
+
+@pytest.mark.parametrize("evidence", ["audit_trail", "copied_audit_trail", "lineage"])
+def test_trimmed_store_revives_no_fence_that_a_later_history_has_lifted(create_cluster, tmp_path, evidence):
+    cluster = create_cluster(member_count=1, settings={"replica": {"retained_results": 3}})
+    member = cluster.members[0]
+    older_file = save_backup(cluster, tmp_path / "older")
+    cluster.apply_command(FENCE)
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    # The lineage of a later backup does not show in which history the fence was lifted.
+    cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "cluster"})
+    later_file = save_backup(cluster, tmp_path / "later")
+    restore_on_new_machine(cluster, "--file", backup_file)
+    trim_audit_trail(cluster)
+    missed_directory = copy_member(member, tmp_path / "missed")
+    if evidence != "lineage":
+        config_text = member.config_file.read_text()
+        assert "retained_results = 3\n" in config_text
+        member.config_file.write_text(config_text.replace("retained_results = 3\n", "retained_results = 1000\n"))
+    restore_on_new_machine(cluster, "--file", backup_file if evidence == "lineage" else later_file)
+    cluster.apply_command(FENCE | {"type": "blocklist.remove"})
+    source = ["--from-survivor"]
+    if evidence == "lineage":
+        trim_audit_trail(cluster)
+    elif evidence == "copied_audit_trail":
+        source = ["--file", older_file]
+        restore_on_new_machine(cluster, *source, "--member-dir", copy_member(member, tmp_path / "lifting"))
+    restore_member(cluster, *source, "--member-dir", missed_directory)
+    cluster.start()
     assert list_fences(cluster) == []

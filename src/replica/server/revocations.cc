@@ -19,6 +19,17 @@ std::string read_contents(const std::filesystem::path& file) {
   return std::filesystem::exists(file) ? os::read_file(file) : "";
 }
 
+void write_revocations(const std::filesystem::path& member_directory, const RecordSet& records) {
+  pb::WriteSet write_set;
+  records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
+    add_write(*write_set.mutable_writes(), key, value);
+    return true;
+  });
+  const std::string contents = write_set.SerializeAsString();
+  const std::filesystem::path file = member_directory / kFileName;
+  if (contents != read_contents(file)) os::write_file(file, contents);
+}
+
 // Returns the message of a failure, or an empty string. A failure of one file does not affect the other.
 std::string write_files(const std::filesystem::path& member_directory, const RecordSet& records,
                         CommandIndex command_index, CommandIndex change_index) {
@@ -73,15 +84,13 @@ void Revocations::record_revocations() {
       });
 }
 
-void write_revocations(const std::filesystem::path& member_directory, const RecordSet& records) {
-  pb::WriteSet write_set;
-  records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
-    add_write(*write_set.mutable_writes(), key, value);
-    return true;
-  });
-  const std::string contents = write_set.SerializeAsString();
-  const std::filesystem::path file = member_directory / kFileName;
-  if (contents != read_contents(file)) os::write_file(file, contents);
+void remove_lifted_revocations(const std::filesystem::path& member_directory, const RecordSet& records) {
+  const pb::WriteSet recorded = read_recorded_revocations(member_directory);
+  RecordSet kept;
+  for (const pb::Write& write : recorded.writes()) {
+    if (records.find_record(write.key())) kept.put_record(write.key(), write.value());
+  }
+  write_revocations(member_directory, kept);
 }
 
 pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory) {

@@ -43,8 +43,9 @@ class Revocations {
   net::BackgroundThread writer_thread_;
 };
 
-// Replaces that member's revocations.bin with the revocations in `records`. Throws std::system_error.
-void write_revocations(const std::filesystem::path& member_directory, const RecordSet& records);
+// Removes the entries that `records` lack from that member's revocations.bin. Adds none, because the restore that made
+// `records` may be discarded before its first quorum. Throws std::runtime_error.
+void remove_lifted_revocations(const std::filesystem::path& member_directory, const RecordSet& records);
 
 // Returns no writes if that member has recorded none.
 pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory);
