@@ -157,6 +157,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A delayed status report replaced a newer one](delayed-report-replaced-a-newer-one.md)
 - [A delayed withdrawal left its failure report in force](delayed-withdrawal-was-ignored.md)
 - [A direct client never received a section that its grant gained](widened-grant-at-direct-client.md)
+- [A discarded restore left its denials in `revocations.bin`](discarded-restore-left-its-denials.md)
 - [A disk snapshot overwrote an intact copy in the example store](store-disk-snapshot.md)
 - [A download of the log repeated its bytes](log-download-repeated-its-bytes.md)
 - [A download restarted without end on a slow link](snapshot-restarted-on-slow-link.md)
@@ -266,6 +267,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore copied a key that another survivor had withdrawn](restore-copied-a-withdrawn-key.md)
 - [A restore denied the restoring member's own key](restore-denied-its-own-key.md)
 - [A restore did not check its records](restore-did-not-check-records.md)
+- [A restore did not copy its member's own store](restore-did-not-copy-its-own-store.md)
 - [A restore did not notice a write-ahead log that read as empty](restore-missed-an-emptied-log.md)
 - [A restore discarded a newer backup for a cache](restore-discarded-a-newer-backup.md)
 - [A restore dropped the owner of a revoked client's fences](restore-dropped-fence-owner.md)
@@ -287,8 +289,8 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
 - [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
 - [A restore took an inherited absence for a new deletion](restore-took-an-inherited-absence-for-a-deletion.md)
-- [A restore with a cache revived a lifted fence](restore-revived-a-lifted-fence.md)
 - [A restore with a slow clock reused numbers](restore-with-a-slow-clock-reused-numbers.md)
+- [A restore withdrew clients that a preferred cache's history never had](restore-withdrew-clients-after-a-preferred-cache.md)
 - [A restored cluster needed all its members](restore-needed-all-members.md)
 - [A restored map exceeded its budget](restore-exceeded-the-budget.md)
 - [A resumed import restored a removed daemon with the key of `daemon.replace`](import-restored-a-replaced-key.md)
@@ -318,6 +320,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A stalled disk exhausted a member's memory](stalled-disk-exhausted-memory.md)
 - [A stalled lookup of a request id could skip the archive](stalled-lookup-skipped-the-archive.md)
 - [A standalone relay forwarded a session whose proof it had not verified](relay-forwarded-unproved-session.md)
+- [A store with a trimmed audit trail revived a lifted fence](restore-revived-a-lifted-fence.md)
 - [A subscriber at its descriptor limit ignored the deny list](deny-list-needed-a-descriptor.md)
 - [A subscriber without the topology section ignored revocations](revocations-without-topology.md)
 - [A timeout in the leader's queue was answered `unknown`](batched-queue-timeout-was-unknown.md)
