@@ -15,3 +15,4 @@ and differs from that store only by later histories. The copies in `survivors/` 
 returns, and the restore names it.
 
 **Test.** `test_trimmed_store_revives_no_fence_that_a_later_history_has_lifted` in `tests/integration/test_restore_repetitions.py`.
+The limit is the expected failure `test_trimmed_store_revives_no_fence_that_a_later_history_has_lifted[cache]`.

@@ -18,4 +18,6 @@ credential. The search for the source's withdrawals had the same mistake, and us
 was created in that epoch still counts as shared, and is withdrawn and named.
 
 **Test.** `tests/integration/test_restore_later_evidence.py`: `test_preferred_cache_deletes_no_client_that_its_history_never_had`
-and `test_preferred_cache_keeps_the_withdrawals_of_the_source`.
+and `test_preferred_cache_keeps_the_withdrawals_of_the_source`. The open case is the expected failure
+`test_preferred_cache_deletes_no_client_that_its_history_never_had[unsealed_epoch]`. It adds the unsealed write to the backup file,
+because a seal is deferred for at most 25 ms, and no test can be certain to save a backup in that interval.

@@ -14,17 +14,21 @@ def encode_varint(number):
     return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + encode_varint(number >> 7)
 
 
-def set_creation_time(backup_file, time_ms):
-    """Appends BackupHeader.created_ms to the first frame, and renews the chained checksums."""
+def append_backup_fields(backup_file, header_fields=b"", chunk_fields=b""):
+    """Appends encoded fields to the BackupHeader and to each TransferChunk, and renews the chained checksums."""
     frames, checksum = backup_file.read_bytes().removeprefix(SIGNATURE), bytes(32)
-    suffix = b"\x10" + encode_varint(time_ms)
+    suffix = header_fields
     with backup_file.open("wb") as output:
         output.write(SIGNATURE)
         while frames:
             end = 8 + int.from_bytes(frames[:8], "big")
-            payload, frames, suffix = frames[8:end] + suffix, frames[end:][32:], b""
+            payload, frames, suffix = frames[8:end] + suffix, frames[end:][32:], chunk_fields
             checksum = hashlib.sha256(checksum + payload).digest()
             output.write(len(payload).to_bytes(8, "big") + payload + checksum)
+
+
+def set_creation_time(backup_file, time_ms):
+    append_backup_fields(backup_file, header_fields=b"\x10" + encode_varint(time_ms))  # BackupHeader.created_ms
 
 
 def test_clock_that_is_behind_the_backup_stops_the_restore(create_cluster, tmp_path):

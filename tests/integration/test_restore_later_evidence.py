@@ -8,9 +8,11 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
+from harness.known_issues import check_promise, mark_known_issue
 from test_restore import list_items, run_backup_command, save_backup, write_cache
 from test_restore_branches import create_daemon, list_daemon_keys, replace_daemon, restore_on_new_machine
 from test_restore_branches import assign_client, grant_key, reweight_daemon
+from test_restore_clock import append_backup_fields, encode_varint
 from test_restore_denied_keys import KEY_HASHES, deny_key_hash
 from test_restore_histories import copy_member, erase_machine, list_names, replace_member, restore_member
 
@@ -228,10 +230,25 @@ def test_deletion_in_a_preferred_cache_applies_to_a_record_that_the_source_had(c
     assert "revoked" in list_names(cluster, "clients")
 
 
-@pytest.mark.parametrize("evidence", ["audit_trail", "epochs"])
+def add_unsealed_deletion(backup_file, key):
+    """Adds an unsealed deletion of `key`, as if `backup save` had run in the milliseconds before a deferred seal."""
+    field = key
+    for field_number in (1, 1, 7):  # Write.key, WriteSet.writes and TransferChunk.unsealed_writes.
+        field = encode_varint(field_number << 3 | 2) + encode_varint(len(field)) + field
+    append_backup_fields(backup_file, chunk_fields=field)  # A reader ignores it in a chunk without `state`.
+
+
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        "audit_trail",
+        "epochs",
+        pytest.param("unsealed_epoch", marks=mark_known_issue("all records of the unsealed epoch count as shared")),
+    ],
+)
 def test_preferred_cache_deletes_no_client_that_its_history_never_had(create_cluster, tmp_path, evidence):
-    settings = {"replica": {"retained_results": 3}} if evidence == "epochs" else {}
-    cluster = create_cluster(member_count=1, settings=settings)
+    is_trimmed = evidence != "audit_trail"
+    cluster = create_cluster(member_count=1, settings={"replica": {"retained_results": 3}} if is_trimmed else {})
     member = cluster.members[0]
     key = create_key_file(tmp_path / "key.pem")
     for name in ("repaired", "revoked"):
@@ -241,10 +258,12 @@ def test_preferred_cache_deletes_no_client_that_its_history_never_had(create_clu
     assert list_names(cluster, "clients") == ["revoked"]
     wait_for_epoch(cluster, cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "cluster"}))
     first_backup = save_backup(cluster, tmp_path / "first")
+    if evidence == "unsealed_epoch":
+        add_unsealed_deletion(first_backup, b"a/client/absent")
     for name in ("created", "repaired"):
         wait_for_epoch(cluster, grant_key(cluster, name, key))
     assign_client(cluster, "revoked", "a")
-    if evidence == "epochs":
+    if is_trimmed:
         trim_audit_trail(cluster)
     else:
         # A restore retains no earlier epochs.
@@ -255,6 +274,8 @@ def test_preferred_cache_deletes_no_client_that_its_history_never_had(create_clu
     cluster.apply_command({"type": "client.revoke", "name": "revoked"})
     write_cache(cluster, tmp_path / "cache")
     restore_on_new_machine(cluster, "--file", second_backup, "--cache", tmp_path / "cache", "--prefer-cache")
-    restore_member(cluster, "--file", second_backup)
+    warnings = restore_member(cluster, "--file", second_backup).stderr
     cluster.start()
-    assert list_names(cluster, "clients") == ["created", "repaired"]
+    clients = list_names(cluster, "clients")
+    assert [name for name in clients if name != "created"] == ["repaired"]
+    check_promise("created" in clients, f"the client `created` is withdrawn: {warnings}")

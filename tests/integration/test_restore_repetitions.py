@@ -3,6 +3,7 @@
 import pytest
 
 from harness.agents import create_key_file
+from harness.known_issues import check_promise, mark_known_issue
 from test_restore import list_items, save_backup, write_cache
 from test_restore_branches import assign_client, grant_key, restore_on_new_machine
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
@@ -176,7 +177,15 @@ def test_lost_history_overrides_no_repetition_that_the_last_audit_trail_lacks(cr
     assert list_fences(cluster) == []
 
 
-@pytest.mark.parametrize("evidence", ["audit_trail", "copied_audit_trail", "lineage"])
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        "audit_trail",
+        "copied_audit_trail",
+        "lineage",
+        pytest.param("cache", marks=mark_known_issue("a cache does not show which history has lifted a fence")),
+    ],
+)
 def test_trimmed_store_revives_no_fence_that_a_later_history_has_lifted(create_cluster, tmp_path, evidence):
     cluster = create_cluster(member_count=1, settings={"replica": {"retained_results": 3}})
     member = cluster.members[0]
@@ -201,6 +210,10 @@ def test_trimmed_store_revives_no_fence_that_a_later_history_has_lifted(create_c
     elif evidence == "copied_audit_trail":
         source = ["--file", older_file]
         restore_on_new_machine(cluster, *source, "--member-dir", copy_member(member, tmp_path / "lifting"))
-    restore_member(cluster, *source, "--member-dir", missed_directory)
+    elif evidence == "cache":
+        write_cache(cluster, tmp_path / "cache")
+        source = ["--file", later_file, "--cache", tmp_path / "cache"]
+        erase_machine(member)
+    warnings = restore_member(cluster, *source, "--member-dir", missed_directory).stderr
     cluster.start()
-    assert list_fences(cluster) == []
+    check_promise(list_fences(cluster) == [], f"the lifted fence is restored: {warnings}")
