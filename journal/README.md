@@ -289,6 +289,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A restore silently skipped a damaged store](restore-skipped-a-damaged-store.md)
 - [A restore took an empty cluster for revocations](restore-took-an-empty-cluster-for-revocations.md)
 - [A restore took an inherited absence for a new deletion](restore-took-an-inherited-absence-for-a-deletion.md)
+- [A restore with a cache revived a lifted fence](restore-with-a-cache-revived-a-lifted-fence.md)
 - [A restore with a slow clock reused numbers](restore-with-a-slow-clock-reused-numbers.md)
 - [A restore withdrew clients that a preferred cache's history never had](restore-withdrew-clients-after-a-preferred-cache.md)
 - [A restored cluster needed all its members](restore-needed-all-members.md)
