@@ -17,7 +17,7 @@ that needed it waited for its whole history.
 
 ## Fix
 
-A sender without quorum that has refused a voter for 5 s presents its gaps in commands, epochs and reproducers as trimmed rows. It
+A sender without quorum that has refused an intact voter of 0.4 for 5 s presents its gaps in commands, epochs and reproducers as trimmed rows. It
 never does so for results, which hold the request ids: it keeps refusing until it has those that the receiver lacks, which some member of
 every majority has. This needs nothing of the receiver, so it also ends the wait of one that ignores `transfer_refusal`.
 
@@ -25,6 +25,10 @@ A learner with a state sets `may_defer_if_promoted`, and a sender whose log has 
 
 The alternative was to include the commands and epochs of all required results in each deferred snapshot. That would delay every such
 vote by the download of 96 MiB or more.
+
+The first version trimmed for every refused voter. A model that reviewed it showed that a voter with a suspect disk, which never
+defers, then dropped retained epochs and command bodies during a 10 s outage of the only complete member. The sender copied that loss, and
+no quorum resulted. The sender now reads the release and the suspicion from the receiver's `MemberStatus`.
 
 ## Cost
 

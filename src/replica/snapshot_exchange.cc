@@ -16,6 +16,11 @@ constexpr uint64_t kMaxRetainedBytesPerUpload = 256 << 20;
 // A restore sets the round of the ballot to the Unix time in seconds. Otherwise, rounds count up from 0.
 constexpr paxos::Ballot kMinRestoredBallot = uint64_t{100'000'000} * (paxos::kMaxMemberId + 1);
 
+// Only release 0.4 omits `syncs_during_download`. A member with a suspect disk reports epoch 0 and is no follower.
+bool is_intact_member_of_release_04(const pb::MemberStatus& status) {
+  return !status.has_syncs_during_download() && (status.epoch() != 0 || status.state() == "follower");
+}
+
 }  // namespace
 
 Result<pb::TransferChunk> SnapshotExchange::finish_chunk(store::TransferSender& sender,
@@ -57,7 +62,8 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
   Upload& upload = uploads_.try_emplace(receiver_id, new_sender).first->second;
   upload.request_time = context_.now;
   // A voter of release 0.4 cannot defer history, and this member can neither fill nor abandon a gap without its vote.
-  if (!is_voter || context_.core.has_quorum()) upload.blocked_time.reset();
+  const bool may_trim = is_voter && is_intact_member_of_release_04(context_.members.get_status(receiver_id));
+  if (!may_trim || context_.core.has_quorum()) upload.blocked_time.reset();
   upload.sender->set_trims_gaps(upload.blocked_time && context_.now - *upload.blocked_time >= kBlockedVoterTimeout);
   upload.is_reading = true;
   context_.host.read_history(store_.get_history(),

@@ -44,6 +44,32 @@ class BlockedVoter : public testing::TestWithParam<int> {
     EXPECT_TRUE(std::ranges::all_of(requests, has_result));
   }
 
+  // `suspect` starts with an empty disk while its only reachable peer has every result, but a gap in the commands.
+  void expect_whole_history_after_leader_outage(Machine& suspect, Machine& incomplete) {
+    incomplete.crash_process(/*closes_connections=*/true);
+    apply_commands(20000);
+    suspect.replace_disk({});
+    cluster.get_network().set_conditions({.latency = 20ms});
+    leader->set_chunk_byte_delay(5us);
+    incomplete.start_process();
+    const auto lacks_only_bodies = [&] {
+      return get_history(incomplete).has_gap(Series::kCommands) && !get_history(incomplete).lacks_request_ids();
+    };
+    ASSERT_TRUE(scheduler.run_until(lacks_only_bodies, 60s));
+    const uint64_t first_row = get_history(*leader).get_range(Series::kCommands).first();
+
+    leader->crash_process(/*closes_connections=*/true);
+    suspect.start_process();
+    scheduler.run_for(20s);
+    leader->set_chunk_byte_delay({});
+    leader->start_process();
+    for (const Machine* machine : {&incomplete, &suspect}) {
+      const auto is_complete = [&] { return !machine->get_node()->is_suspect() && !get_history(*machine).has_gaps(); };
+      ASSERT_TRUE(scheduler.run_until(is_complete, 60s));
+      EXPECT_EQ(get_history(*machine).get_range(Series::kCommands).first(), first_row);
+    }
+  }
+
   Scheduler scheduler{static_cast<uint64_t>(GetParam())};
   Cluster cluster{scheduler, make_options()};
   Client client{cluster};
@@ -73,6 +99,15 @@ TEST_P(BlockedVoter, OfRelease04GetsASnapshotFromASenderWithGaps) {
   EXPECT_FALSE(get_history(old_voter).has_gaps());
   expect_all_request_ids(old_voter);
   expect_all_request_ids(incomplete);
+}
+
+TEST_P(BlockedVoter, WithASuspectDiskWaitsForTheWholeHistory) {
+  expect_whole_history_after_leader_outage(get_follower(0), get_follower(1));
+}
+
+TEST_P(BlockedVoter, OfRelease04WithASuspectDiskWaitsForTheWholeHistory) {
+  get_follower(0).disable_history_deferral();
+  expect_whole_history_after_leader_outage(get_follower(0), get_follower(1));
 }
 
 TEST_P(BlockedVoter, ThatMissedItsPromotionDefersItsHistory) {

@@ -136,6 +136,7 @@ void Machine::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
 void Machine::send_packet(MemberId peer_id, pb::PeerMessage packet) {
   if (process_.is_previous_release) clear_new_fields(packet);
   if (!defers_history_ && packet.has_transfer_request()) packet.mutable_transfer_request()->clear_may_defer_history();
+  if (!defers_history_ && packet.has_status()) packet.mutable_status()->clear_syncs_during_download();
   Machine& peer = cluster_.get_machine(peer_id);
   if (!peer.defers_history_ && packet.has_transfer_refusal()) return;
   cluster_.get_network().send_packet(member_id_, peer_id, [this, &peer, packet = std::move(packet)]() mutable {
