@@ -14,6 +14,8 @@ revocation leaves the earlier sections once the current history has it, so that 
 
 `revocations.bin` is unchanged: it has no index, and release 0.4 refuses any other key in it.
 
+A restore takes [no member's removal](abandoned-history-removed-a-voter.md) from `tokens.bin`.
+
 **Cost.** `tokens.bin` grows by the revocations, and each of them rewrites it. Release 0.4 ignores the new records.
 
 **Limits.** A member of 0.4 writes no revocations to `tokens.bin`. If it never had a quorum with a later release in the lost

@@ -33,4 +33,7 @@ shows nothing of an entry that only changes tokens, and neither file disproves a
 **Open.** Without any later input, no fix exists: the survivor's files are the same whether the others chose the entry or replaced it,
 and omitting it would lose an acknowledged command. `test_cancelled_entry_has_no_effect_without_a_later_input` is the expected failure.
 
+Evidence also counts only in the first restore that reads a store: see [the copy of a replaced entry](survivor-copy-keeps-a-replaced-entry.md).
+Files of [another bootstrap](other-bootstrap-dropped-a-log-tail.md) are no evidence.
+
 **Test.** `tests/integration/test_restore_log_tails.py`.

@@ -3,6 +3,7 @@
 #include "lineage.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "replica/history_keys.h"
 
 namespace clustermap::server {
 namespace {
@@ -42,8 +43,22 @@ size_t find_cache_conflict(Tail tail, const EpochState& cache) {
   });
 }
 
+// Without a bootstrap id, only a common token shows that `records` are of the bootstrap of `state`. The tokens of
+// version 1 do not count: every bootstrap writes them from config.toml.
+bool has_common_bootstrap(const TailState& state, const RecordSet& records) {
+  if (records.find_record(replica::kBootstrapIdKey)) return true;
+  bool has_common_token = false;
+  records.scan_records(map::kTokenPrefix, {}, [&](std::string_view key, std::string_view value) {
+    const auto* token = map::decode_record<fb::Token>(value);
+    has_common_token = token != nullptr && token->version() > 1 && state.records.find_record(key) == value;
+    return !has_common_token;
+  });
+  return has_common_token;
+}
+
 size_t find_token_conflict(Tail tail, const replica::RecordedTokens& tokens) {
   if (find_divergence_index(tokens.records, tail.front().records) != UINT64_MAX) return kNoIndex;
+  if (!has_common_bootstrap(tail.front(), tokens.records)) return kNoIndex;
   const auto is_ancestor = [&](const TailState& state) {
     bool has_tokens = true;
     tokens.records.scan_records(map::kTokenPrefix, {}, [&](std::string_view key, std::string_view value) {
@@ -68,6 +83,8 @@ size_t find_omitted_entry(Tail tail, const RecordSet& records, CommandIndex comm
 
 size_t find_log_conflict(Tail tail, const replica::StoreSummary& other) {
   if (find_divergence_index(other.records, tail.front().records) != UINT64_MAX) return kNoIndex;
+  // A prefix that ends before the tail has a higher ballot only if it is of another bootstrap.
+  if (other.chosen_prefix.position().index() < tail[1].position.index()) return kNoIndex;
   return find_matching_entry(tail, [&](const pb::PaxosPosition& position) {
     return replica::is_entry_replaced(position, other.chosen_prefix);
   });

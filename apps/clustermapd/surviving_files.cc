@@ -84,7 +84,8 @@ void SurvivingFiles::add_directory(const fs::path& directory) {
     has_installed_command = tokens.command_index != 0;
     if (is_file_related && has_source_applied(tokens.records, tokens.command_index)) continue;
     tokens.revocations.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
-      add_revocation(key, value, !is_file_related);
+      // A member that an abandoned history removed may be a voter of a later one. Only revocations.bin removes one.
+      if (!key.starts_with(make_revocation_key(kMemberNamePrefix))) add_revocation(key, value, !is_file_related);
       return true;
     });
   }

@@ -1,5 +1,6 @@
 """A restore and the deny list of certificate keys."""
 
+import json
 import shutil
 import uuid
 
@@ -95,6 +96,27 @@ def test_repeated_restore_keeps_the_revocations_of_a_missed_directory(create_clu
     wait_for_recorded_denials(cluster, [kept_hash])
     restore_cluster(cluster, "--file", save_backup(cluster, tmp_path / "second-backup"), *options)
     assert list_subjects(cluster) == [kept_hash, "relay-edge"]
+
+
+def test_removal_in_an_abandoned_history_removes_no_current_voter(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    first, second, third = cluster.members
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    wait_until(lambda: first.send_request("DELETE", f"/v1/members/{third.id}").status == 200, "the removal")
+    token_file = second.directory / "tokens.bin"
+    wait_until(lambda: f"member-{third.id}".encode() in token_file.read_bytes(), "the recorded removal")
+    cluster.kill_nodes()
+    erase_machine(first)
+    erase_machine(third)
+    restore_cluster(cluster, "--file", backup_file)
+    wait_for_recorded_denials(cluster, [])
+    revocation_file = second.directory / "revocations.bin"
+    wait_until(lambda: b"member-" not in revocation_file.read_bytes(), "the revocations of the restored history")
+
+    backup_file = save_backup(cluster, tmp_path / "second-backup")
+    process = restore_cluster(cluster, "--file", backup_file, "--member-dir", second.directory, third.directory)
+    assert len(json.loads(process.stdout)["members"]) == 3
+    assert list_subjects(cluster) == []
 
 
 def test_second_restore_revives_no_denial_whose_lifting_the_member_has_missed(create_cluster, tmp_path):

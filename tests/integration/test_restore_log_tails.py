@@ -1,6 +1,7 @@
 """A restore applies a survivor's unapplied log entries, unless another input shows that they were replaced."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from harness.subscribers import fill_cache
 from harness.tokens import create_token, hash_token
 from test_restore import list_items, save_backup, write_cache
 from test_restore_histories import FENCE, copy_member, erase_machine, list_names, restore_member
+from test_restore_limits import requires_release, run_own_program, select_release, wait_for_recorded_token
 
 ASSIGNMENT = {"type": "client.assign", "name": "vm", "instance_ids": ["destination"], "force": True}
 ROTATION = {"type": "token.rotate", "name": "automation", "token_sha256": hash_token("rotated")}
@@ -162,6 +164,98 @@ def test_chosen_entry_is_kept_beside_a_later_cache_and_token_file(create_cluster
     cluster.start()
     assert_access(cluster, "destination", "rotated", token)
     assert cluster.members[0].get(f"/v1/commands/{REQUEST_ID}").status == 200
+
+
+def create_fence_tail(cluster, tmp_path):
+    """Saves a backup. Returns a directory with an acknowledged fence only in its log's tail, and that fence's index.
+
+    Leaves the member stopped and empty.
+    """
+    member = cluster.members[0]
+    run_own_program(member, "save", tmp_path / "backup")
+    directory = copy_paused_member(member, tmp_path / "survivor")
+    fence_index = cluster.apply_command(FENCE | {"client": "fenced-vm"})["log_index"]
+    cluster.wait_for_convergence()
+    member.kill()
+    log_file = max((directory / "data/store").glob("*.log"))
+    contents = (member.data_directory / "store" / log_file.name).read_bytes()
+    # The entry with the result is the first to have the fence's key, and the write that applies it is the second.
+    offsets = [match.start() for match in re.finditer(rb"a/[a-z]+/[ -~]*fenced-vm", contents)]
+    log_file.write_bytes(contents[:offsets[1]])
+    erase_machine(member)
+    member.delete_memory_files()
+    return directory, fence_index
+
+
+def set_attribute(cluster, value):
+    """Returns the command's index."""
+    command = {"type": "attribute.set", "scope": "cluster", "key": "counter", "value": str(value)}
+    return cluster.apply_command(command)["log_index"]
+
+
+def assert_restore_keeps_fence(cluster, tmp_path, survivor_directory, program):
+    process = restore_member(cluster, "--file", tmp_path / "backup", "--member-dir", survivor_directory)
+    assert f"the log of {survivor_directory}" not in process.stderr
+    cluster.members[0].program = program
+    cluster.start()
+    assert len(list_items(cluster, "blocklist")) == 1
+
+
+@requires_release
+def test_higher_ballot_of_another_bootstrap_replaces_no_entry(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1, start=False, settings={"replica": {"retained_results": 3}})
+    member = cluster.members[0]
+    program = member.program
+    select_release(member)
+    cluster.start()
+    # The first block of results, which identifies the bootstrap, is trimmed.
+    for value in range(300):
+        set_attribute(cluster, value)
+    # In a new write-ahead log, no block header splits the fence's key.
+    member.terminate()
+    cluster.start()
+    survivor_directory, _ = create_fence_tail(cluster, tmp_path)
+    for _ in range(3):
+        cluster.start()
+        member.terminate()
+    assert_restore_keeps_fence(cluster, tmp_path, survivor_directory, program)
+
+
+@requires_release
+def test_token_file_of_another_bootstrap_replaces_no_entry(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1, start=False)
+    member = cluster.members[0]
+    program = member.program
+    select_release(member)
+    cluster.start()
+    for value in range(10):
+        set_attribute(cluster, value)
+    survivor_directory, fence_index = create_fence_tail(cluster, tmp_path)
+    cluster.start()
+    command_index = 0
+    while command_index < fence_index - 1:
+        command_index = set_attribute(cluster, command_index)
+    create_token(cluster, "marker", "reader")
+    wait_for_recorded_token(member, "marker")
+    member.kill()
+    shutil.rmtree(member.data_directory)
+    assert_restore_keeps_fence(cluster, tmp_path, survivor_directory, program)
+
+
+@mark_known_issue("a copy in survivors/ has its store's tail applied")
+def test_replaced_entry_has_no_effect_after_a_discarded_restore(create_cluster, tmp_path):
+    cluster, _ = prepare_cluster(create_cluster, tmp_path)
+    member = cluster.members[0]
+    older_file = save_backup(cluster, tmp_path / "older")
+    survivor_directory = create_log_tail(cluster, tmp_path, is_chosen=False)
+    newer_file = save_backup(cluster, tmp_path / "newer")
+    replace_member_directory(member, survivor_directory)
+    restore_member(cluster, "--file", older_file)
+    shutil.rmtree(member.data_directory)
+
+    restore_member(cluster, "--file", newer_file)
+    cluster.start()
+    check_promise(list_items(cluster, "clients")[-1]["instance_ids"] == ["source"], "the replaced batch took effect")
 
 
 @mark_known_issue("no input shows that the entry was replaced")
