@@ -148,6 +148,7 @@ int main(int argc, char** argv) {
   check_past_map(&first_map);
 
   EXPECT(clustermap_boot_daemon(client, (const char*[]){"10.0.0.1"}, 1) == CLUSTERMAP_INVALID_ARGUMENT);
+  EXPECT(clustermap_boot_daemon(client, (const char*[]){NULL}, 1) == CLUSTERMAP_INVALID_ARGUMENT);
   EXPECT(clustermap_set_automatic_boot(client, false) == CLUSTERMAP_OK);
   EXPECT(clustermap_set_serving_rule(client, CLUSTERMAP_SERVES_BY_PEERING) == CLUSTERMAP_OK);
   clustermap_map serving_map;

@@ -220,9 +220,13 @@ clustermap_error clustermap_fetch_past_intervals(clustermap_client* client, cons
 }
 
 clustermap_error clustermap_boot_daemon(clustermap_client* client, const char* const* addresses, size_t address_count) {
-  return change_notices(client, [&](auto& notices, const auto&) {
-    notices.request_boot(canonicalize_boot_addresses({addresses, addresses + address_count}));
-    client->serving_gate.record_boot_request(*client->subscription);
+  return call_in_own_process(client, [&] {
+    std::vector<std::string> texts;
+    for (const char* text : std::span(addresses, address_count)) texts.emplace_back(get_text_or_empty(text));
+    send_or_restart(client, &Subscription::change_notices, [&](auto& notices, const auto&) {
+      notices.request_boot(canonicalize_boot_addresses(texts));
+      client->serving_gate.record_boot_request(*client->subscription);
+    });
   });
 }
 
