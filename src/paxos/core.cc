@@ -176,7 +176,8 @@ void Core::answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message) 
   pb::PaxosMessage::PreVoteReply& reply = *context_.queue_message(sender_id).mutable_pre_vote_reply();
   reply.set_nonce(message.pre_vote().nonce());
   const auto* candidate = std::get_if<Candidate>(&state_);
-  reply.set_granted((follower != nullptr && (follower->can_grant_pre_vote() || leader_monitor_.is_leader_overdue())) ||
+  const bool is_leader_overdue = leader_monitor_.can_grant_pre_vote(message.pre_vote());
+  reply.set_granted((follower != nullptr && (follower->can_grant_pre_vote() || is_leader_overdue)) ||
                     (candidate != nullptr && candidate->can_grant_pre_vote()));
 }
 

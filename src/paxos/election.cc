@@ -14,7 +14,9 @@ bool is_vote_adopted(const Votes& votes, MemberId voter_id, const Log& log) {
 void PreVote::send_requests() {
   if (!context_.poll_heartbeat(request_time_)) return;
   for (const pb::PaxosMember& peer : context_.get_peers()) {
-    context_.queue_message(peer.id()).mutable_pre_vote()->set_nonce(nonce_);
+    pb::PaxosMessage::PreVote& request = *context_.queue_message(peer.id()).mutable_pre_vote();
+    request.set_nonce(nonce_);
+    request.set_is_time_limited(is_time_limited_);
   }
 }
 

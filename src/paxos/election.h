@@ -13,7 +13,9 @@ using Votes = std::map<MemberId, pb::PaxosPosition>;
 // Asks whether a majority has no leader, without changing any state. On a learner it only finds logs to fetch.
 class PreVote {
  public:
-  explicit PreVote(Context& context) : context_(context), nonce_(context.random()) {}
+  // `is_time_limited`: the caller counts only replies that arrive within the election timeout.
+  explicit PreVote(Context& context, bool is_time_limited = false)
+      : context_(context), nonce_(context.random()), is_time_limited_(is_time_limited) {}
 
   void send_requests();
   void handle_reply(MemberId sender_id, const pb::PaxosMessage& message);
@@ -23,6 +25,7 @@ class PreVote {
  private:
   Context& context_;
   uint64_t nonce_;
+  bool is_time_limited_;
   Duration request_time_ = kDistantPast;
   Votes votes_;
 };

@@ -67,7 +67,9 @@ void LeaderMonitor::poll_progress(bool has_leader) {
   if (context_.now - last_delay_time_ >= kBackoffLifetime) timeout_factor_ = 1;
 
   const bool is_link_slow = round_trip_time >= timeout_factor_ * round_trip_timeout;
-  is_overdue_ = is_link_slow || commit_delay >= timeout_factor_ * commit_timeout;
+  const bool is_commit_stalled = commit_delay >= timeout_factor_ * commit_timeout;
+  is_overdue_ = is_link_slow || is_commit_stalled;
+  requires_time_limit_ = !is_commit_stalled && round_trip_time < kRoundTripTimeout;
   // If disks stall the commits, only a member that the leader does not reach can add a vote. It runs its own pre-vote.
   if (is_link_slow) return send_pre_vote();
   pre_vote_.reset();
@@ -77,7 +79,7 @@ void LeaderMonitor::poll_progress(bool has_leader) {
 void LeaderMonitor::send_pre_vote() {
   if (context_.now - pre_vote_time_ < kPreVoteInterval) return;
   pre_vote_time_ = context_.now;
-  pre_vote_.emplace(context_).send_requests();
+  pre_vote_.emplace(context_, /*is_time_limited=*/true).send_requests();
 }
 
 }  // namespace clustermap::paxos

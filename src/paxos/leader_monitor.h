@@ -17,7 +17,11 @@ class LeaderMonitor {
   void handle_pre_vote_reply(MemberId sender_id, const pb::PaxosMessage& message);
   // Call regularly in every role. `has_leader`: this member is a follower in contact with its leader.
   void poll_progress(bool has_leader);
-  bool is_leader_overdue() const { return is_overdue_ && ballot_ == context_.acceptor.get_promised_ballot(); }
+  // A lasting latency may be equal on all links. Only a time-limited pre-vote shows that its sender's are faster.
+  bool can_grant_pre_vote(const pb::PaxosMessage::PreVote& request) const {
+    return is_overdue_ && ballot_ == context_.acceptor.get_promised_ballot() &&
+           (request.is_time_limited() || !requires_time_limit_);
+  }
   // A candidate with a round trip above the election timeout would depose the leader and then fail.
   bool has_won_pre_vote() const {
     return pre_vote_ && context_.is_recent(pre_vote_time_) && pre_vote_->has_succeeded();
@@ -30,6 +34,7 @@ class LeaderMonitor {
   Context& context_;
   Ballot ballot_ = 0;
   bool is_overdue_ = false;
+  bool requires_time_limit_ = false;  // Only a lasting latency can have set `is_overdue_`.
   int timeout_factor_ = 1;
   Duration last_delay_time_ = kDistantPast;  // When a delay last exceeded its timeout without `timeout_factor_`.
 

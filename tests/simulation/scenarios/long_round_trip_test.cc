@@ -73,17 +73,31 @@ TEST_P(LongRoundTrip, SustainedWritesApply) {
 }
 
 // The round trip is near the election timeout, so a follower's pre-vote may count.
-class EqualRoundTrips : public Scenario {};
+class EqualRoundTrips : public Scenario {
+ protected:
+  void raise_latency_gradually(Duration latency) {
+    for (int step = 1; step <= 10; ++step) {
+      cluster.get_network().set_conditions({.latency = latency * step / 10, .jitter = 1ms});
+      scheduler.run_for(500ms);
+    }
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Seeds, EqualRoundTrips, testing::Range(0, 12));
 
 TEST_P(EqualRoundTrips, CauseNoElection) {
   const paxos::Ballot ballot = get_core(leader).get_ballot();
-  for (int step = 1; step <= 10; ++step) {
-    cluster.get_network().set_conditions({.latency = (170ms + GetParam() * 5ms) * step / 10, .jitter = 1ms});
-    scheduler.run_for(500ms);
-  }
+  raise_latency_gradually(170ms + GetParam() * 5ms);
   scheduler.run_for(40s);
   EXPECT_EQ(get_core(leader).get_ballot(), ballot);
+}
+
+TEST_P(EqualRoundTrips, CauseNoElectionAfterTheLossOfOneLinkOfTheLeader) {
+  const paxos::Ballot ballot = get_core(leader).get_ballot();
+  raise_latency_gradually(240ms + GetParam() * 30ms);
+  scheduler.run_for(15s);
+  cluster.get_network().set_pair_state(leader->get_id(), followers[0]->get_id(), LinkState::kDropping);
+  scheduler.run_for(20s);
+  EXPECT_EQ(get_core(followers[1]).get_ballot(), ballot);
 }
 
 }  // namespace
