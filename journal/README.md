@@ -146,6 +146,8 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A client showed an owner, but was not protected](owner-without-protection.md)
 - [A client whose sections changed never left a stale relay](changed-sections-behind-stale-relay.md)
 - [A client with a restricted grant could not load its own cache](cache-with-restricted-grant.md)
+- [A cluster that was started by mistake made a restore drop an acknowledged log tail](other-bootstrap-dropped-a-log-tail.md)
+- [A copy in survivors/ keeps a replaced log entry](survivor-copy-keeps-a-replaced-entry.md)
 - [A crash loop left health `ok`](crash-loop-left-health-ok.md)
 - [A cut-off member denied an acknowledged epoch](stale-member-denied-an-epoch.md)
 - [A daemon of the example store answered for the previous owner of its port](store-reused-address.md)
@@ -226,6 +228,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A new leader started its own four failure epochs](new-leader-restarted-failure-batches.md)
 - [A node reloaded a certificate for another host or relay](certificate-for-another-node-was-reloaded.md)
 - [A notice's origin time overflowed before the agent's first answer](notice-time-before-first-ping.md)
+- [A null element of `addresses` restarted a daemon's connections](null-address-restarted-connections.md)
 - [A past map could end the application](past-map-ran-without-a-trial.md)
 - [A past map failed with a false hash mismatch](past-map-after-narrowed-grant.md)
 - [A paused agent got its healthy daemon marked down](hung-agent-marks-daemon-down.md)
@@ -333,6 +336,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [After a leader change, `daemon drain` skipped its capacity limit](drain-skipped-capacity-after-failover.md)
 - [After a restore, the example store took an added daemon's new disk for an answer](store-added-daemon-with-a-replaced-disk.md)
 - [After a write error, an idle cache stayed empty](cache-after-write-error.md)
+- [An abandoned history's removal of a member removed a current voter](abandoned-history-removed-a-voter.md)
 - [An acting set stayed longer than a lowered size](acting-set-longer-than-size.md)
 - [An agent kept the credential of a removed standby](agent-kept-credential-of-removed-standby.md)
 - [An agent that was cut off for 7 days admitted nobody](expired-agent-credential.md)
@@ -483,6 +487,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [Two faults at once marked healthy racks down](two-faults-marked-healthy-racks-down.md)
 - [Voters with stalled disks counted as responsive](stalled-voters-counted-as-responsive.md)
 - [Where the documents promised less than the brief, or contradicted each other](promise-discrepancies.md)
+- [With equal round trips above 0.45 s, one cut link deposed the leader](cut-link-deposed-leader.md)
 - [With the token in a pipe, `--wait` failed after applying a fence](token-pipe-was-read-twice.md)
 - [Without reports, commands went below min_size](min-size-without-reports.md)
 - [Wrong errors at resource limits, and an empty key file](wrong-errors-at-resource-limits.md)
