@@ -155,6 +155,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A daemon's regular status interval counted as a hang](regular-status-interval-counted-as-hang.md)
 - [A damaged MANIFEST dropped request ids silently](damaged-manifest-dropped-request-ids.md)
 - [A damaged members.bin stopped a member](damaged-members-file.md)
+- [A damaged pool record overflowed the count of PG copies](pool-copy-count-overflowed.md)
 - [A delayed shutdown notice was lost](delayed-shutdown-was-lost.md)
 - [A delayed status report replaced a newer one](delayed-report-replaced-a-newer-one.md)
 - [A delayed withdrawal left its failure report in force](delayed-withdrawal-was-ignored.md)

@@ -17,3 +17,5 @@ foreach(name command query record frame delta snapshot)
   set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   add_test(NAME fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=5000 -verbosity=0)
 endforeach()
+add_test(NAME fuzz.record.pool_copy_count_overflow
+         COMMAND record_fuzzer ${CMAKE_CURRENT_SOURCE_DIR}/inputs/pool-copy-count-overflow.bin)

@@ -58,7 +58,8 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Pool& pool, con
 
 void add_to_totals(fb::TotalsT& totals, const fb::Pool& pool, int sign) {
   totals.pool_count += sign;
-  totals.pg_copy_count += int64_t{sign} * pool.pg_count() * pool.size();
+  // Unsigned, because the product of an unchecked record can exceed int64_t.
+  totals.pg_copy_count += static_cast<uint64_t>(sign) * pool.pg_count() * pool.size();
   totals.last_pool_id = pool.id();
 }
 
