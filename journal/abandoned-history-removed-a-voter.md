@@ -14,3 +14,4 @@ took each `member-ID` among them as a removal. Unlike a relay's, that has no com
 whose removal only that directory showed stays a member.
 
 **Test.** `test_removal_in_an_abandoned_history_removes_no_current_voter` in `tests/integration/test_restore_denied_keys.py`.
+`test_repeated_restore_keeps_a_removal_that_only_a_token_file_shows` is the expected failure for the cost.

@@ -98,21 +98,36 @@ def test_repeated_restore_keeps_the_revocations_of_a_missed_directory(create_clu
     assert list_subjects(cluster) == [kept_hash, "relay-edge"]
 
 
-def test_removal_in_an_abandoned_history_removes_no_current_voter(create_cluster, tmp_path):
-    cluster = create_cluster(member_count=3)
+def restore_without_a_removal(cluster, backup_file, keeps_store):
+    """Removes member 3 after `backup_file`, and restores without the directory of member 2, which shows that."""
     first, second, third = cluster.members
-    backup_file = save_backup(cluster, tmp_path / "backup")
     wait_until(lambda: first.send_request("DELETE", f"/v1/members/{third.id}").status == 200, "the removal")
     token_file = second.directory / "tokens.bin"
     wait_until(lambda: f"member-{third.id}".encode() in token_file.read_bytes(), "the recorded removal")
     cluster.kill_nodes()
     erase_machine(first)
     erase_machine(third)
+    if not keeps_store:
+        shutil.rmtree(second.data_directory)
     restore_cluster(cluster, "--file", backup_file)
     wait_for_recorded_denials(cluster, [])
     revocation_file = second.directory / "revocations.bin"
     wait_until(lambda: b"member-" not in revocation_file.read_bytes(), "the revocations of the restored history")
 
+
+@mark_known_issue("a restore takes no member's removal from tokens.bin")
+def test_repeated_restore_keeps_a_removal_that_only_a_token_file_shows(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    restore_without_a_removal(cluster, backup_file, keeps_store=False)
+    process = restore_cluster(cluster, "--file", backup_file, "--member-dir", cluster.members[1].directory)
+    check_promise(len(json.loads(process.stdout)["members"]) == 2, "the removed member is a member again")
+
+
+def test_removal_in_an_abandoned_history_removes_no_current_voter(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    _, second, third = cluster.members
+    restore_without_a_removal(cluster, save_backup(cluster, tmp_path / "backup"), keeps_store=True)
     backup_file = save_backup(cluster, tmp_path / "second-backup")
     process = restore_cluster(cluster, "--file", backup_file, "--member-dir", second.directory, third.directory)
     assert len(json.loads(process.stdout)["members"]) == 3
