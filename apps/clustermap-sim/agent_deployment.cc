@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "client/subscription.h"
+#include "client/subscription/subscription.h"
 #include "clustermap-sim/agent_process.h"
 #include "clustermap-sim/deployment.h"
 #include "clustermap-sim/reference_map.h"

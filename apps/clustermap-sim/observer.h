@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "client/session.h"
+#include "client/transport/session.h"
 #include "clustermap-sim/fleet.h"
 
 namespace clustermap::sim {

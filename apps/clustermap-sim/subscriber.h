@@ -4,7 +4,7 @@
 #include <memory>
 #include <mutex>
 
-#include "client/session.h"
+#include "client/transport/session.h"
 #include "clustermap-sim/control_protocol.h"
 
 namespace clustermap::sim {

@@ -3,7 +3,7 @@
 #include <ctime>
 #include <tuple>
 
-#include "client/map_indexes.h"
+#include "client/index/map_indexes.h"
 #include "map/placement.h"
 #include "map/placement_inputs.h"
 

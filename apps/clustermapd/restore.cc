@@ -5,8 +5,8 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "client/cache_files.h"
-#include "client/high_water_mark.h"
+#include "client/cache/cache_files.h"
+#include "client/cache/high_water_mark.h"
 #include "file_owner.h"
 #include "initial_records.h"
 #include "later_restrictions.h"

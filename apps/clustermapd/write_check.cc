@@ -5,14 +5,14 @@
 #include <tuple>
 
 #include "canary/index_checker.h"
-#include "client/map_state.h"
+#include "client/index/map_state.h"
 #include "controller/blocklist_expiry.h"
 #include "controller/guarded_records.h"
 #include "controller/liveness_tracker.h"
 #include "feed/admission.h"
 #include "feed/publisher/epoch_history.h"
 #include "feed/relay_directory.h"
-#include "gateway/record_namer.h"
+#include "gateway/history/record_namer.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/record_json.h"

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <random>
 
-#include "client/map_state.h"
+#include "client/index/map_state.h"
 #include "clustermap/pg_history.h"
 #include "unit/client/epoch_builder.h"
 

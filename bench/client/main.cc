@@ -9,9 +9,9 @@
 #include <thread>
 
 #include "base/encoding.h"
-#include "client/map_cache.h"
-#include "client/map_source.h"
-#include "client/past_maps.h"
+#include "client/cache/map_cache.h"
+#include "client/past/past_maps.h"
+#include "client/subscription/map_source.h"
 #include "map/acting_sets.h"
 #include "temporary_directory.h"
 #include "unit/client/epoch_builder.h"

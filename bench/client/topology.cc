@@ -4,7 +4,7 @@
 #include <ctime>
 #include <random>
 
-#include "client/map_state.h"
+#include "client/index/map_state.h"
 #include "records/shared_store.h"
 #include "unit/client/epoch_builder.h"
 

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <thread>
 
-#include "client/map_cache.h"
+#include "client/cache/map_cache.h"
 #include "protocol/subscriber.pb.h"
 
 namespace clustermap::agent {

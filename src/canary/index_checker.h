@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/map_indexes.h"
+#include "client/index/map_indexes.h"
 
 namespace clustermap::canary {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "client/map_rewinder.h"
+#include "client/past/map_rewinder.h"
 #include "protocol/past_epoch.h"
 
 namespace clustermap::canary {

@@ -1,5 +1,5 @@
 # See code_hash.h.
-file(GLOB hashed_sources CONFIGURE_DEPENDS *.cc *.h ../map/*.cc ../map/*.h ../map/*.fbs)
+file(GLOB_RECURSE hashed_sources CONFIGURE_DEPENDS *.cc *.h ../map/*.cc ../map/*.h ../map/*.fbs)
 set(source_hash_file ${GENERATED_DIRECTORY}/client/source_hash.inc)
 file(MAKE_DIRECTORY ${GENERATED_DIRECTORY}/client)
 add_custom_command(

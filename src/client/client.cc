@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <thread>
 
-#include "client/callback_dispatcher.h"
-#include "client/past_intervals.h"
-#include "client/serving_gate.h"
-#include "client/subscription_thread.h"
+#include "client/daemon/serving_gate.h"
+#include "client/past/past_intervals.h"
+#include "client/subscription/callback_dispatcher.h"
+#include "client/subscription/subscription_thread.h"
 #include "net/initialize_tls.h"
 #include "os/signal_blocker.h"
 

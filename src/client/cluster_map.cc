@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/encoding.h"
-#include "client/attribute_records.h"
-#include "client/map_state.h"
+#include "client/index/attribute_records.h"
+#include "client/index/map_state.h"
 #include "map/access.h"
 #include "map/alive_epochs.h"
 #include "map/attributes.h"

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/encoding.h"
-#include "gateway/command_declarations.h"
+#include "gateway/commands/command_declarations.h"
 
 namespace clustermap::gateway {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "gateway/exchange.h"
+#include "gateway/http/exchange.h"
 #include "protocol/command.pb.h"
 #include "records/epoch_state.h"
 

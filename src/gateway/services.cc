@@ -1,6 +1,6 @@
 #include "gateway/services.h"
 
-#include "gateway/authentication.h"
+#include "gateway/http/authentication.h"
 #include "gateway/routes/routes.h"
 #include "protocol/framing.h"
 #include "sandbox/module_directory.h"

@@ -1,19 +1,19 @@
 #pragma once
 
 #include "base/token_bucket.h"
-#include "gateway/controller_queries.h"
-#include "gateway/daemon_processes.h"
-#include "gateway/declaration_poller.h"
-#include "gateway/epoch_waiters.h"
-#include "gateway/health.h"
-#include "gateway/history_reader.h"
-#include "gateway/http_server.h"
-#include "gateway/instance_table.h"
-#include "gateway/metrics.h"
-#include "gateway/planner.h"
-#include "gateway/pool_history.h"
-#include "gateway/relay_queries.h"
-#include "gateway/submitter.h"
+#include "gateway/barrier/daemon_processes.h"
+#include "gateway/barrier/declaration_poller.h"
+#include "gateway/commands/planner.h"
+#include "gateway/commands/submitter.h"
+#include "gateway/health/health.h"
+#include "gateway/health/metrics.h"
+#include "gateway/history/epoch_waiters.h"
+#include "gateway/history/history_reader.h"
+#include "gateway/history/pool_history.h"
+#include "gateway/http/http_server.h"
+#include "gateway/queries/controller_queries.h"
+#include "gateway/queries/instance_table.h"
+#include "gateway/queries/relay_queries.h"
 
 namespace clustermap::gateway {
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <list>
 
-#include "client/session.h"
+#include "client/transport/session.h"
 #include "feed/publisher/publisher.h"
 #include "feed/report_batch.h"
 #include "net/event_loop.h"

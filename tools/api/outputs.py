@@ -41,7 +41,7 @@ def generate_files(describe_module: str | Path) -> dict[Path, str]:
     texts = {
         "src/gateway/assets/openapi.json": format_json(document) + "\n",
         "src/gateway/routes/module_routes.inc": _generate_route_list(module),
-        "src/gateway/command_declarations.inc": _generate_command_lists(module),
+        "src/gateway/commands/command_declarations.inc": _generate_command_lists(module),
         "clients/python/clustermap/commands.py": commands,
         "clients/python/clustermap/responses.py": responses,
         "clients/python/clustermapctl/declarations.json": format_json(cli.generate_table(module)) + "\n",

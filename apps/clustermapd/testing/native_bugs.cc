@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <stdexcept>
 
-#include "client/topology_index.h"
+#include "client/index/topology_index.h"
 #include "map/placement.h"
 #include "protocol/quarantine.h"
 

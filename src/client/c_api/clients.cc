@@ -1,10 +1,10 @@
 #include <fmt/core.h>
 
 #include "client/c_api/support.h"
-#include "client/past_intervals.h"
-#include "client/retained_maps.h"
-#include "client/serving_gate.h"
-#include "client/subscription.h"
+#include "client/daemon/serving_gate.h"
+#include "client/past/past_intervals.h"
+#include "client/past/retained_maps.h"
+#include "client/subscription/subscription.h"
 
 using namespace clustermap;
 using namespace clustermap::client;

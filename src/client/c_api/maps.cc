@@ -2,9 +2,9 @@
 
 #include <cstring>
 
-#include "client/attribute_records.h"
 #include "client/c_api/support.h"
-#include "client/map_state.h"
+#include "client/index/attribute_records.h"
+#include "client/index/map_state.h"
 #include "map/keys.h"
 #include "module/map_limits.h"
 

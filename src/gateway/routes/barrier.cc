@@ -1,5 +1,5 @@
 // The route /v1/barrier.
-#include "gateway/barrier.h"
+#include "gateway/barrier/barrier.h"
 
 #include <fmt/format.h>
 

@@ -1,7 +1,7 @@
 // Operations on the map service itself. They do not run the active module, so they work when it is defective.
 #include <fmt/format.h>
 
-#include "gateway/relay_release_check.h"
+#include "gateway/commands/relay_release_check.h"
 #include "gateway/routes/routes.h"
 #include "map/keys.h"
 #include "map/record_codec.h"

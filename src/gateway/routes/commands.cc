@@ -2,8 +2,8 @@
 #include <absl/random/random.h>
 #include <fmt/core.h>
 
-#include "gateway/command_admission.h"
-#include "gateway/feature_check.h"
+#include "gateway/commands/command_admission.h"
+#include "gateway/commands/feature_check.h"
 #include "gateway/routes/routes.h"
 #include "protocol/activation_description.h"
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/encoding.h"
-#include "gateway/record_namer.h"
+#include "gateway/history/record_namer.h"
 #include "gateway/routes/routes.h"
 #include "map/keys.h"
 #include "map/record_json.h"

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "gateway/http/router.h"
+#include "gateway/http/target.h"
 #include "gateway/responses.h"
-#include "gateway/router.h"
 #include "gateway/services.h"
-#include "gateway/target.h"
 
 // The handler of each route. route_table.cc assigns them to paths.
 namespace clustermap::gateway {

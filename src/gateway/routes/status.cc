@@ -1,8 +1,8 @@
 // The state of this member. These routes need neither quorum nor a working module.
 #include <fstream>
 
+#include "gateway/health/severity.h"
 #include "gateway/routes/routes.h"
-#include "gateway/severity.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/withdrawal.h"

@@ -1,8 +1,8 @@
-#include "client/callback_dispatcher.h"
+#include "client/subscription/callback_dispatcher.h"
 
 #include <gtest/gtest.h>
 
-#include "client/map_state.h"
+#include "client/index/map_state.h"
 #include "unit/client/epoch_builder.h"
 
 namespace clustermap::client {

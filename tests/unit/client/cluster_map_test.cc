@@ -3,7 +3,7 @@
 #include <random>
 
 #include "base/encoding.h"
-#include "client/map_state.h"
+#include "client/index/map_state.h"
 #include "map/placement.h"
 #include "unit/client/epoch_builder.h"
 #include "unit/client/error_code.h"

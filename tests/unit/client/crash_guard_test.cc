@@ -1,4 +1,4 @@
-#include "client/crash_guard.h"
+#include "client/index/crash_guard.h"
 
 #include <gtest/gtest.h>
 #include <linux/filter.h>
@@ -7,7 +7,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
-#include "client/first_index_guard.h"
+#include "client/index/first_index_guard.h"
 #include "temporary_directory.h"
 
 namespace clustermap::client {

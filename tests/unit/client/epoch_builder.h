@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/session_epochs.h"
+#include "client/transport/session_epochs.h"
 #include "unit/placement/map_builder.h"
 #include "unit/protocol/seal_epoch.h"
 

@@ -1,4 +1,4 @@
-#include "client/epoch_indexer.h"
+#include "client/index/epoch_indexer.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -1,9 +1,9 @@
-#include "client/high_water_mark.h"
+#include "client/cache/high_water_mark.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "client/cache_files.h"
+#include "client/cache/cache_files.h"
 #include "temporary_directory.h"
 
 namespace clustermap::client {

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "canary/index_checker.h"
-#include "client/map_state.h"
+#include "client/index/map_state.h"
 #include "map/placement.h"
 #include "records/shared_store.h"
 #include "unit/client/epoch_builder.h"

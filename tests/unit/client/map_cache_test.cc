@@ -1,4 +1,4 @@
-#include "client/map_cache.h"
+#include "client/cache/map_cache.h"
 
 #include <gtest/gtest.h>
 

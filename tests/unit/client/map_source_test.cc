@@ -1,4 +1,4 @@
-#include "client/map_source.h"
+#include "client/subscription/map_source.h"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>

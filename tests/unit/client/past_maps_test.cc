@@ -1,4 +1,4 @@
-#include "client/past_maps.h"
+#include "client/past/past_maps.h"
 
 #include <gtest/gtest.h>
 

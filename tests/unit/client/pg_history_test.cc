@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "client/map_state.h"
-#include "client/past_intervals.h"
+#include "client/index/map_state.h"
+#include "client/past/past_intervals.h"
 #include "map/placement.h"
 #include "unit/client/epoch_builder.h"
 #include "unit/client/error_code.h"

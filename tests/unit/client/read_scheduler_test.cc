@@ -1,4 +1,4 @@
-#include "client/read_scheduler.h"
+#include "client/transport/read_scheduler.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>

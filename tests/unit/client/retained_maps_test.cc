@@ -1,8 +1,8 @@
-#include "client/retained_maps.h"
+#include "client/past/retained_maps.h"
 
 #include <gtest/gtest.h>
 
-#include "client/past_maps.h"
+#include "client/past/past_maps.h"
 
 namespace clustermap::client {
 namespace {

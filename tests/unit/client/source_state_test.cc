@@ -1,4 +1,4 @@
-#include "client/source_state.h"
+#include "client/subscription/source_state.h"
 
 #include <gtest/gtest.h>
 

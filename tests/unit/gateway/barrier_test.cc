@@ -1,4 +1,4 @@
-#include "gateway/barrier.h"
+#include "gateway/barrier/barrier.h"
 
 #include <gmock/gmock.h>
 

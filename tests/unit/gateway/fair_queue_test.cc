@@ -1,4 +1,4 @@
-#include "gateway/fair_queue.h"
+#include "gateway/commands/fair_queue.h"
 
 #include <gtest/gtest.h>
 

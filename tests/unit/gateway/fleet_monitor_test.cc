@@ -1,4 +1,4 @@
-#include "gateway/fleet_monitor.h"
+#include "gateway/health/fleet_monitor.h"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "gateway/buffer_budget.h"
-#include "gateway/fault_list.h"
+#include "gateway/commands/fault_list.h"
+#include "gateway/http/buffer_budget.h"
 
 namespace clustermap::gateway {
 namespace {

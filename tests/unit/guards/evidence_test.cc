@@ -1,6 +1,6 @@
 #include "controller/withdrawal_check.h"
-#include "gateway/command_admission.h"
-#include "gateway/command_declarations.h"
+#include "gateway/commands/command_admission.h"
+#include "gateway/commands/command_declarations.h"
 #include "module/commands/table.h"
 #include "unit/guards/storage_model.h"
 #include "unit/module/fixture.h"

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "controller/withdrawal_check.h"
-#include "gateway/command_admission.h"
+#include "gateway/commands/command_admission.h"
 #include "map/withdrawal.h"
 #include "replica/placement_hold.h"
 #include "unit/guards/storage_model.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/map_state.h"
-#include "client/peering_requests.h"
+#include "client/daemon/peering_requests.h"
+#include "client/index/map_state.h"
 #include "controller/peering_tracker.h"
 #include "controller/placement_table.h"
 #include "unit/module/fixture.h"

@@ -1,5 +1,5 @@
 #include "base/encoding.h"
-#include "client/status_sender.h"
+#include "client/daemon/status_sender.h"
 #include "unit/peering/fixture.h"
 
 namespace clustermap::module_support {

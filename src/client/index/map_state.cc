@@ -1,0 +1,37 @@
+#include "client/index/map_state.h"
+
+namespace clustermap::client {
+
+ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped,
+                       BucketLayout bucket_layout) {
+  const auto state = std::make_shared<ClusterMap::State>(epoch->state);
+  if (epoch->delta) state->delta = {epoch, &*epoch->delta};
+  ClusterMap map(state);
+  const RecordSet& previous_records = previous.get_state().contents.records;
+  const IndexSources& sources = previous.get_state().index_sources;
+  const IndexInput input{epoch->state.records, epoch->state.sections, is_skipped, bucket_layout};
+  RecordSet& output = state->contents.records;
+  state->index_sources =
+      sources && is_successor(previous, map)
+          ? update_indexes(output, input, *state->delta, {previous_records, previous_records, sources})
+          : build_indexes(output, input);
+  return map;
+}
+
+ClusterMap merge_buckets(const ClusterMap& map) {
+  const auto state = std::make_shared<ClusterMap::State>(map.get_state());
+  TopologyIndexEditor(map.get_state().contents.records).write_index(state->contents.records, BucketLayout::kUnsplit);
+  return ClusterMap(state);
+}
+
+ClusterMap make_map(EpochState contents, std::optional<Delta> delta) {
+  return ClusterMap(std::make_shared<ClusterMap::State>(std::move(contents),
+                                                        delta ? std::make_shared<Delta>(*std::move(delta)) : nullptr));
+}
+
+bool is_successor(const ClusterMap& previous, const ClusterMap& map) {
+  return map.get_state().delta && previous.get_epoch() + 1 == map.get_epoch() &&
+         previous.get_state().contents.sections == map.get_state().contents.sections;
+}
+
+}  // namespace clustermap::client

@@ -1,0 +1,289 @@
+#include "client/index/topology_index.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "client/index/index_segment.h"
+#include "map/keys.h"
+#include "map/placement_score.h"
+#include "map/record_codec.h"
+
+namespace clustermap::client {
+namespace {
+
+using map::TopologyView;
+using Bucket = TopologyView::Bucket;
+using Change = TopologyIndexEditor::Change;
+using Daemon = TopologyView::Daemon;
+using Host = TopologyView::Host;
+// The first object of the index, in order of device class, with one view in each span.
+using TopologyViews = RelativeSpan<RelativeSpan<TopologyView>>;
+
+// On average. A change copies its bucket, and a placement pays for the end of each; see journal/topology-buckets.md.
+constexpr size_t kMaxHostsPerBucket = 256;
+constexpr size_t kMaxBytesPerHost = sizeof(Host) + sizeof(uint64_t);  // See TopologyView::get_hashes().
+
+const TopologyViews* find_views(const RecordSet& records) {
+  return static_cast<const TopologyViews*>(records.find_index(Section::kTopology));
+}
+
+std::string_view get_device_class(const RelativeSpan<TopologyView>& view) { return view.data()->get_device_class(); }
+
+std::pair<uint64_t, uint64_t> get_host_key(const Change& change) {
+  return {change.entry.host_hash, change.entry.rack_hash};
+}
+
+// `changes` are in order of host.
+size_t count_hosts(std::span<const Change> changes) {
+  size_t count = 0;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    count += index == 0 || get_host_key(changes[index]) != get_host_key(changes[index - 1]);
+  }
+  return count;
+}
+
+// Removes the first elements of `changes` for which `predicate` holds, and returns them.
+std::span<const Change> take_changes(std::span<const Change>& changes, const auto& predicate) {
+  const size_t count = std::ranges::find_if_not(changes, predicate) - changes.begin();
+  return std::exchange(changes, changes.subspan(count)).first(count);
+}
+
+// `changes` are in order of id, and have the insertion of a daemon after its removal. The result may have no daemons.
+Host append_changed_host(Segment& segment, std::span<const Daemon> stored, std::span<const Change> changes) {
+  Daemon* const first =
+      allocate_objects<Daemon>(segment, stored.size() + std::ranges::count(changes, true, &Change::is_insertion));
+  Daemon* end = first;
+  auto next = stored.begin();
+  for (const Change& change : changes) {
+    while (next != stored.end() && next->id < change.entry.daemon.id) std::construct_at(end++, *next++);
+    if (change.is_insertion) {
+      std::construct_at(end++, change.entry.daemon);
+    } else if (next != stored.end() && next->id == change.entry.daemon.id) {
+      ++next;
+    }
+  }
+  end = std::uninitialized_copy(next, stored.end(), end);
+  Host host{.rack_hash = changes[0].entry.rack_hash, .daemons = std::span<const Daemon>(first, end)};
+  uint64_t weight = 0;
+  for (const Daemon& daemon : host.daemons) {
+    weight += daemon.item.weight;
+    host.in_count += daemon.is_in;
+  }
+  if (weight > 0) host.item = map::make_item(changes[0].entry.host_hash, weight);
+  return host;
+}
+
+// Applies `changes`, which are in order of host, to `stored`, and counts them in `view`. With `copies_daemons`, the
+// result refers to no earlier memory.
+Bucket append_bucket(Segment& segment, TopologyView& view, std::span<const Host> stored,
+                     std::span<const Change> changes, bool copies_daemons) {
+  const bool has_hashes = view.get_split_bit_count() > 0;
+  const size_t byte_count = (stored.size() + count_hosts(changes)) * (has_hashes ? kMaxBytesPerHost : sizeof(Host));
+  Host* const first = segment.get_object<Host>(segment.allocate_bytes(byte_count));
+  Host* end = first;
+  auto next = stored.begin();
+  const auto copy_hosts_before = [&](auto position) {
+    for (; next != position; ++next) {
+      Host& host = *std::construct_at(end++, *next);
+      if (copies_daemons) host.daemons = append_objects(segment, host.daemons);
+    }
+  };
+  while (!changes.empty()) {
+    const auto key = get_host_key(changes[0]);
+    copy_hosts_before(std::ranges::lower_bound(next, stored.end(), key, {}, &Host::get_sort_key));
+    std::span<const Daemon> daemons;
+    if (next != stored.end() && next->get_sort_key() == key) {
+      view.count_host(*next, -1);
+      daemons = (next++)->daemons;
+    }
+    const auto is_of_host = [&](const Change& change) { return get_host_key(change) == key; };
+    const Host host = append_changed_host(segment, daemons, take_changes(changes, is_of_host));
+    if (host.daemons.size() > 0) view.count_host(*std::construct_at(end++, host), 1);
+  }
+  copy_hosts_before(stored.end());
+  if (has_hashes) {
+    std::transform(first, end, reinterpret_cast<uint64_t*>(end), [](const Host& host) { return host.item.hash; });
+  }
+  return std::span<const Host>(first, end);
+}
+
+void append_group(Segment& segment, TopologyView& view, size_t index, std::span<const Bucket> buckets) {
+  view.set_group(index, buckets.size() == 1 ? buckets : append_objects(segment, buckets));
+}
+
+std::span<const Change> take_bucket_changes(std::span<const Change>& changes, const TopologyView& view, size_t index) {
+  return take_changes(changes,
+                      [&](const Change& change) { return view.get_bucket_index(change.entry.host_hash) == index; });
+}
+
+// Replaces the buckets that `changes` affect, and their groups. The others must be in `segment`.
+void update_buckets(Segment& segment, TopologyView& view, std::span<const Change> changes) {
+  std::vector<Bucket> buckets;
+  const auto get_next_index = [&] { return view.get_bucket_index(changes[0].entry.host_hash); };
+  while (!changes.empty()) {
+    const size_t group_index = get_next_index() >> view.get_split_bit_count();
+    const std::span<const Bucket> stored = view.get_group(group_index);
+    buckets.assign(stored.begin(), stored.end());
+    while (!changes.empty() && get_next_index() >> view.get_split_bit_count() == group_index) {
+      const size_t index = get_next_index();
+      Bucket& bucket = buckets[index & (buckets.size() - 1)];
+      bucket =
+          append_bucket(segment, view, bucket, take_bucket_changes(changes, view, index), /*copies_daemons=*/false);
+    }
+    append_group(segment, view, group_index, buckets);
+  }
+}
+
+// Copies all that `view` refers to, with `changes`.
+void rebuild_buckets(Segment& segment, TopologyView& view, std::span<const Change> changes, unsigned split_bit_count) {
+  std::vector<Host> hosts;
+  hosts.reserve(view.get_host_count());
+  view.visit_hosts([&](const Host& host) { hosts.push_back(host); });
+  view.set_split_bit_count(split_bit_count);
+  std::vector<Bucket> buckets(size_t{1} << split_bit_count);
+  auto next = hosts.begin();
+  for (size_t group_index = 0, index = 0; group_index < TopologyView::kGroupCount; ++group_index) {
+    for (Bucket& bucket : buckets) {
+      const auto first = next;
+      while (next != hosts.end() && view.get_bucket_index(next->item.hash) == index) ++next;
+      bucket = append_bucket(segment, view, {first, next}, take_bucket_changes(changes, view, index++),
+                             /*copies_daemons=*/true);
+    }
+    append_group(segment, view, group_index, buckets);
+  }
+}
+
+unsigned choose_split_bit_count(size_t host_count, BucketLayout layout) {
+  return layout == BucketLayout::kUnsplit
+             ? 0
+             : std::bit_width(host_count / (TopologyView::kGroupCount * kMaxHostsPerBucket));
+}
+
+const TopologyView* append_topology(Segment& segment, std::string_view device_class, const TopologyView* stored,
+                                    std::span<const Change> changes, BucketLayout layout) {
+  TopologyView view = stored != nullptr ? *stored : TopologyView();
+  const unsigned split_bit_count = choose_split_bit_count(view.get_host_count() + count_hosts(changes), layout);
+  // Buckets that have become small stay until the next compaction, so no sequence of changes rebuilds them often.
+  const bool has_usable_buckets = layout == BucketLayout::kUnsplit ? view.get_split_bit_count() == 0
+                                                                   : view.get_split_bit_count() >= split_bit_count;
+  if (stored != nullptr && segment.contains(stored) && has_usable_buckets) {
+    if (changes.empty()) return stored;
+    update_buckets(segment, view, changes);
+  } else {
+    view.set_device_class(append_objects(segment, device_class));
+    rebuild_buckets(segment, view, changes, split_bit_count);
+  }
+  return append_object(segment, view);
+}
+
+bool has_split_topology(const RecordSet& records) {
+  const TopologyViews* views = find_views(records);
+  return views != nullptr &&
+         std::ranges::any_of(*views, [](const auto& view) { return view.data()->get_split_bit_count() > 0; });
+}
+
+// Calls `visit` with the device class of each topology that would contain `daemon`.
+void visit_device_classes(const fb::Daemon& daemon, const auto& visit) {
+  visit(std::string_view());
+  if (const std::string_view device_class = map::to_view(daemon.device_class()); !device_class.empty()) {
+    visit(device_class);
+  }
+}
+
+}  // namespace
+
+const TopologyView* find_topology(const RecordSet& records, std::string_view device_class) {
+  const TopologyViews* views = find_views(records);
+  if (views == nullptr) return nullptr;
+  const auto* view = std::ranges::lower_bound(*views, device_class, {}, get_device_class);
+  return view != views->end() && get_device_class(*view) == device_class ? view->data() : nullptr;
+}
+
+void TopologyIndexEditor::update_daemon(const fb::Daemon* previous, const fb::Daemon* current) {
+  const auto previous_entry = TopologyView::make_entry(previous);
+  const auto entry = TopologyView::make_entry(current);
+  if (previous_entry == entry &&
+      (!entry || map::to_view(previous->device_class()) == map::to_view(current->device_class()))) {
+    return;
+  }
+  const auto add_change = [this](const fb::Daemon& daemon, const Change& change) {
+    visit_device_classes(daemon, [&](std::string_view device_class) {
+      if (find_topology(base_, device_class) != nullptr) changes_[device_class].push_back(change);
+    });
+  };
+  if (previous_entry) add_change(*previous, {*previous_entry, false});
+  if (entry) add_change(*current, {*entry, true});
+}
+
+void TopologyIndexEditor::set_device_classes(const std::set<std::string_view>& device_classes,
+                                             const RecordReader& records) {
+  device_classes_.emplace(device_classes.begin(), device_classes.end());
+  std::map<std::string_view, std::vector<Change>> insertions;
+  for (const std::string_view device_class : device_classes) {
+    if (find_topology(base_, device_class) == nullptr) insertions[device_class];
+  }
+  if (insertions.empty()) return;
+  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* daemon = map::decode_record<fb::Daemon>(value);
+    if (daemon == nullptr) return true;
+    visit_device_classes(*daemon, [&](std::string_view device_class) {
+      const auto position = insertions.find(device_class);
+      if (position == insertions.end()) return;
+      if (const auto entry = TopologyView::make_entry(daemon)) position->second.push_back({*entry, true});
+    });
+    return true;
+  });
+  changes_.merge(insertions);
+}
+
+std::vector<std::string_view> TopologyIndexEditor::list_base_classes() const {
+  std::vector<std::string_view> device_classes;
+  if (const TopologyViews* views = find_views(base_)) {
+    std::ranges::transform(*views, std::back_inserter(device_classes), get_device_class);
+  }
+  return device_classes;
+}
+
+void TopologyIndexEditor::write_index(RecordSet& output, BucketLayout layout) {
+  const std::vector<std::string_view> base_classes = list_base_classes();
+  const std::vector<std::string_view>& device_classes = device_classes_ ? *device_classes_ : base_classes;
+  if (device_classes.empty() && output.find_index(Section::kTopology) == nullptr) return;
+  if (changes_.empty() && device_classes == base_classes &&
+      (layout == BucketLayout::kSplit || !has_split_topology(base_)) &&
+      output.try_restore_index(Section::kTopology, find_views(base_))) {
+    return;
+  }
+  // The bound is that of a copy to another segment.
+  size_t max_byte_count = sizeof(TopologyViews);
+  std::vector<const TopologyView*> stored_views;
+  for (const std::string_view device_class : device_classes) {
+    const auto position = changes_.find(device_class);
+    size_t max_host_count = position == changes_.end() ? 0 : position->second.size();
+    if (const TopologyView* view = stored_views.emplace_back(find_topology(base_, device_class))) {
+      max_host_count += view->get_host_count();
+      max_byte_count += view->get_host_count() * kMaxBytesPerHost + view->get_daemon_count() * sizeof(Daemon) +
+                        view->get_bucket_count() * sizeof(Bucket);
+    }
+    const size_t max_bucket_count = TopologyView::kGroupCount << choose_split_bit_count(max_host_count, layout);
+    max_byte_count += 2 * sizeof(TopologyView) + device_class.size() + max_bucket_count * sizeof(Bucket);
+  }
+  for (auto& [device_class, changes] : changes_) {
+    std::ranges::sort(changes, {}, [](const Change& change) {
+      return std::tuple(change.entry.host_hash, change.entry.rack_hash, change.entry.daemon.id, change.is_insertion);
+    });
+    max_byte_count += count_hosts(changes) * kMaxBytesPerHost + changes.size() * sizeof(Daemon);
+  }
+  output.write_index(Section::kTopology, max_byte_count, [&](Segment& segment) {
+    std::vector<RelativeSpan<TopologyView>> views;
+    views.reserve(device_classes.size());
+    for (size_t index = 0; index < device_classes.size(); ++index) {
+      const auto position = changes_.find(device_classes[index]);
+      const auto changes = position == changes_.end() ? std::span<const Change>() : position->second;
+      views.emplace_back(
+          std::span(append_topology(segment, device_classes[index], stored_views[index], changes, layout), 1));
+    }
+    return append_object(segment, TopologyViews(append_objects(segment, views)));
+  });
+}
+
+}  // namespace clustermap::client

@@ -1,0 +1,536 @@
+#include "client/subscription/subscription.h"
+
+#include <fmt/core.h>
+#include <pthread.h>
+
+#include <mutex>
+#include <random>
+
+#include "base/check.h"
+#include "net/denied_keys.h"
+#include "net/initialize_tls.h"
+#include "protocol/revocations.h"
+
+namespace clustermap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = feed::DaemonState::Phase;
+
+// An agent that restarts within this time, plus a random part of it, costs its subscribers no connection.
+constexpr std::chrono::milliseconds kAgentRestartTime = 1s;
+// An application that has not asked for the map for this long is idle.
+constexpr auto kIdleTimeout = 100ms;
+// A daemon decides on many PGs after one epoch. The requests of this period share a notice.
+constexpr std::chrono::milliseconds kPeeringGatherDelay = 3ms;
+// An agent sends no event for a confirmation.
+constexpr feed::Duration kDeferredBootPollInterval = 20ms;
+
+std::atomic<uint64_t> process_fork_count = 0;
+
+uint64_t start_counting_forks() {
+  static std::once_flag registration;
+  std::call_once(registration, [] { pthread_atfork(nullptr, nullptr, [] { ++process_fork_count; }); });
+  return process_fork_count;
+}
+
+std::unique_ptr<CacheWriter> open_cache(const std::filesystem::path& directory, const std::string& cluster_id) {
+  if (directory.empty()) return nullptr;
+  try {
+    return std::make_unique<CacheWriter>(directory / cluster_id);
+  } catch (const std::system_error& error) {
+    throw ClientError(get_name(ErrorCode::kIoError), error.what());
+  }
+}
+
+std::string describe_daemon(const feed::DaemonState& state) {
+  using enum feed::DaemonState::BootBlocker;
+  if (state.phase == Phase::kReplaced)
+    return fmt::format("instance {} has booted with this id", state.other_instance_id);
+  switch (state.boot_blocker) {
+    case kNone:
+      return "";
+    case kNoupFlag:
+      return "the flag noup blocks the boot";
+    case kFlapDamping:
+      return "the boot is delayed because the daemon has failed repeatedly";
+    case kIsolated:
+      return "the boot waits because the daemon was reported as failed and may be cut off from its peers";
+    case kNotInMap:
+      return "the map has no daemon with this id";
+  }
+  return "";
+}
+
+}  // namespace
+
+Subscription::Subscription(const ClientConfig& config, SubscriptionOptions options)
+    : config_(config),
+      options_(complete_options(std::move(options), config)),
+      fork_count_(start_counting_forks()),
+      cache_(open_cache(options_.cache_directory, config.cluster_id)),
+      source_(options_.sections),
+      past_maps_(std::bind_front(&Subscription::request_history, this), &crash_guard_) {
+  past_maps_.record_map(get_map());
+  if (options_.allows_direct_connection) net::initialize_tls();
+  if (cache_) revocations_ = cache_->get_cache().read_revocations();
+  revoked_records_ = decode_revocations(revocations_);
+  if (options_.daemon_id) {
+    notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));
+    peering_requests_.emplace(*options_.daemon_id, std::bind_front(&Subscription::send_notice, this));
+  }
+  try {
+    // Later connections keep this list if the file turns malformed.
+    net::read_denied_keys(net::get_denied_keys_file(config_.ca_file));
+    start_connections();
+  } catch (const std::runtime_error& error) {
+    throw make_open_error(error);
+  }
+}
+
+Subscription::~Subscription() {
+  try {
+    if (cache_ && is_following_store_) cache_->try_raise_mark(get_map().get_epoch(), false);
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the mark stays deferred to the agent.
+  }
+}
+
+void Subscription::start_connections() {
+  set_state(SourceState::kAttaching);
+  if (!options_.agent_socket->empty()) {
+    attachment_.emplace(
+        poller_, config_,
+        AttachmentOptions{.socket_path = *options_.agent_socket,
+                          .daemon_id = options_.daemon_id,
+                          .client_name = options_.client_name,
+                          .instance_id = options_.instance_id,
+                          .private_key = options_.private_key,
+                          .source_address = options_.source_address,
+                          .sections = options_.sections,
+                          .leaves_hung_agent_early = options_.daemon_id && options_.allows_direct_connection},
+        static_cast<AttachmentListener&>(*this));
+    update_notifications();
+  }
+  std::error_code error;
+  if (!std::filesystem::is_socket(*options_.agent_socket, error)) connect_directly(get_held_sections());
+}
+
+SectionMask Subscription::get_held_sections() const {
+  const ClusterMap map = get_map();
+  const bool is_cached =
+      map.get_epoch() == 0 && cache_ && options_.sections == kPublishedSections && !options_.daemon_id;
+  return is_cached ? cache_->get_cache().read_permitted_sections() : map.get_state().contents.sections;
+}
+
+void Subscription::run_or_restart(const std::function<void()>& work) try {
+  work();
+} catch (const std::exception& error) {
+  restart_connections(error.what());
+}
+
+// The exception has left a connection in an unknown state. The timer is started before the first allocation.
+void Subscription::restart_connections(const char* cause) try {
+  attachment_.reset();
+  fallback_timer_.cancel();
+  // The exception may have prevented the start of `notice_timer_`, `peering_timer_` or `history_timer_`.
+  if (notice_state_ == NoticeState::kRepeating) notice_state_ = NoticeState::kAwaitingMap;
+  poller_.start_recovery_timer(net::Clock::now() + kAgentRestartTime, [this] {
+    start_connections();
+    if (peering_requests_) send_peering_requests();
+    past_maps_.restart_requests();
+  });
+  set_state(SourceState::kAwaitingFallback);
+  source_.set_confirmation_time(feed::kNeverConfirmed);
+  record_failure({ErrorCode::kIoError, cause}, 0);
+  on_change_();
+} catch (const std::bad_alloc&) {
+  record_failure(make_memory_error(), 0);
+}
+
+void Subscription::set_state(SourceState state) {
+  if (std::exchange(state_, state) != state) fallback_timer_.cancel();
+  if (state != SourceState::kDirect) direct_.reset();
+  if (state == SourceState::kAttached) return;
+  reader_.reset();
+  if (!is_following_store_) return;
+  source_.detach_reader();
+  source_.set_confirmation_time(feed::kNeverConfirmed);
+  if (cache_) cache_->try_raise_mark(get_map().get_epoch(), false);
+  is_following_store_ = false;
+}
+
+bool Subscription::is_forked() const { return process_fork_count.load(std::memory_order_relaxed) != fork_count_; }
+
+void Subscription::require_own_process() const {
+  if (is_forked()) throw ClientError(get_name(ErrorCode::kForked), kForkedMessage);
+}
+
+SubscriptionStatus Subscription::get_status() const {
+  const feed::DaemonState daemon = get_daemon_state();
+  SubscriptionStatus status{
+      {.is_connected = is_connected(), .is_stale = is_stale(), .cache_error = cache_ ? cache_->get_error() : ""},
+      reader_.has_value(),
+      {static_cast<DaemonPhase>(daemon.phase), describe_daemon(daemon)}};
+  static_assert(static_cast<DaemonPhase>(Phase::kReplaced) == DaemonPhase::kReplaced);
+  if (failure_.error) {
+    status.is_denied = is_denial(failure_.error->code);
+    status.error_code = get_name(failure_.error->code);
+    status.error_message = failure_.error->message;
+  } else if (status.is_connected && status.is_stale) {
+    status.error_message =
+        direct_ ? fmt::format(
+                      "relay {}: no epoch was confirmed in the last 3 s; the relay has no quorum, or it or the "
+                      "network is slow",
+                      net::format_endpoint(direct_->get_relay()))
+                : fmt::format(
+                      "agent {}: no epoch was confirmed in the last 3 s; the agent has no relay with quorum, or "
+                      "it is slow",
+                      options_.agent_socket->string());
+  }
+  if (direct_ && status.cache_error.empty()) status.cache_error = direct_->describe_unused_cache();
+  if (direct_ && attachment_) status.agent_error = attachment_->get_error();
+  status.update_staleness(status.is_stale);
+  return status;
+}
+
+void Subscription::set_waiting(bool is_waiting) {
+  is_waiting_ = is_waiting;
+  if (direct_ && is_waiting) direct_->resume_reads();
+  update_notifications();
+}
+
+bool Subscription::check_idleness() {
+  if (options_.daemon_id || options_.on_map) return false;
+  const net::Clock::time_point now = net::Clock::now();
+  if (was_map_requested_.load(std::memory_order_relaxed)) {
+    was_map_requested_.store(false, std::memory_order_relaxed);
+    map_request_time_ = now;
+  }
+  return now >= map_request_time_ + kIdleTimeout && !is_waiting_ && unanswered_queries_.empty() && has_caught_up() &&
+         !is_stale();
+}
+
+void Subscription::request_past_map(const PastMaps::Request& request) try {
+  // Without notifications, no map of the agent has been recorded.
+  past_maps_.record_map(get_map());
+  past_maps_.add_request(request);
+} catch (const std::bad_alloc&) {
+  request.on_result(make_memory_error());
+  throw;
+}
+
+void Subscription::require_daemon() const {
+  if (!options_.daemon_id) {
+    throw ClientError(get_name(ErrorCode::kForbidden), "only a daemon can boot, shut down, report failures or peer");
+  }
+}
+
+void Subscription::change_notices(const NoticeChange& change) {
+  require_daemon();
+  const ClusterMap map = get_map();
+  change(*notices_, map.get_state().contents.records);
+  // A report is sent by `change` itself, and repeating all notices for each of many reports would flood the relay.
+  if (notice_state_ == NoticeState::kUnused || get_daemon_state() != daemon_state_) repeat_notices();
+}
+
+DaemonId Subscription::get_daemon_id() const {
+  require_daemon();
+  return *options_.daemon_id;
+}
+
+void Subscription::change_peering_requests(const std::function<void(PeeringRequests&)>& change) {
+  require_daemon();
+  change(*peering_requests_);
+  if (std::exchange(has_new_peering_requests_, true)) return;
+  peering_timer_.start_at(net::Clock::now() + kPeeringGatherDelay, [this] { send_peering_requests(); });
+}
+
+AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
+  const ClusterMap map = get_map();
+  const EpochNumber marked_epoch = cache_ ? cache_->get_cache().get_mark_lower_bound() : EpochNumber{};
+  const EpochState& contents = map.get_state().contents;
+  const RecordSet& records =
+      contents.epoch == 0 || lacks_revocations(contents.sections) ? revoked_records_ : contents.records;
+  if (marked_epoch > contents.epoch) return {.epoch = marked_epoch, .records = records};
+  return {contents.epoch, contents.hash, records};
+}
+
+bool Subscription::is_cut_off() const {
+  return !options_.allows_direct_connection || (direct_ && has_failed_directly_ && !is_connected());
+}
+
+// A relay that lags, or whose member was removed, has an earlier list.
+void Subscription::handle_revocations(const pb::Revocations& revocations) {
+  if (revocations.epoch() <= revocations_.epoch()) return;
+  if (!std::ranges::equal(revocations.subjects(), revocations_.subjects())) {
+    revoked_records_ = decode_revocations(revocations);
+    if (cache_) cache_->store_revocations(revocations);
+  }
+  // Comes last, so that the next connection's list is not ignored after an exception.
+  revocations_ = pb::Revocations(revocations);
+}
+
+bool Subscription::handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) {
+  if (relay_epoch < std::max<EpochNumber>(grant_epoch_, get_map().get_epoch())) return false;
+  grant_epoch_ = relay_epoch;
+  schedule_direct_connection({}, sections);
+  return true;
+}
+
+void Subscription::handle_direct_failure(const Error& error, EpochNumber epoch) {
+  has_failed_directly_ = !is_denial(error.code);
+  record_failure(error, epoch);
+}
+
+Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) {
+  std::vector<int> numbers;
+  numbers.reserve(descriptors.size());
+  for (const UniqueDescriptor& descriptor : descriptors) numbers.push_back(descriptor.get());
+  Result<StoreReader> reader =
+      StoreReader::open_generation(numbers, sections, {.previous = reader_ ? &*reader_ : nullptr});
+  if (!reader) return reader.error();
+  if (!reader_) {
+    const bool may_be_older = reader->get_confirmation_time() < start_time_ - attachment_->get_clock_offset();
+    const bool was_confirmed = reader->get_confirmation_time() != feed::kNeverConfirmed;
+    if (cache_ && !cache_->try_defer_mark_to_agent(reader->get_epoch(), may_be_older, was_confirmed)) {
+      return Error{reader->is_writer_failing() ? ErrorCode::kIndexFailed : ErrorCode::kUnavailable,
+                   "its map is unconfirmed, and may be older than one that this client has seen"};
+    }
+    set_state(SourceState::kAttached);
+    for (const pb::HistoryQuery& query : unanswered_queries_) attachment_->request_history(query);
+  }
+  reader_ = *std::move(reader);
+  is_following_store_ = true;
+  attach_reader();
+  return {};
+}
+
+Status Subscription::handle_epoch(std::string_view roots, const pb::EpochDelta* delta) {
+  if (options_.on_map) {
+    Result<EpochState> state = reader_->open_epoch(roots);
+    if (!state) return state.error();
+    const ClusterMap map = make_map(*std::move(state), delta != nullptr ? std::optional(*delta) : std::nullopt);
+    past_maps_.record_map(map);
+    announce_map(map);
+  }
+  publish_state();
+  return {};
+}
+
+void Subscription::handle_disconnect(const Error& error) {
+  const bool is_agent_failing = reader_ && reader_->is_writer_failing() && !is_denial(error.code);
+  const Error cause = is_agent_failing ? make_agent_failure() : error;
+  const SourceState previous_state = state_;
+  const feed::TimePoint confirmation_time = get_confirmation_time();
+  set_state(get_state_after_disconnect(state_, cause.code));
+  if (direct_) {
+    // The attachment fails again every second, so a relay that starts to feed learns the cause too.
+    direct_->report_agent_error(attachment_->get_error());
+    if (is_denial(cause.code) && is_stale()) record_agent_denial(cause, /*was_attached=*/false);
+    return on_change_();
+  }
+  if (is_denial(cause.code)) {
+    record_agent_denial(cause, previous_state == SourceState::kAttached);
+  } else if (state_ != SourceState::kAgentFailing || cause.code == ErrorCode::kIndexFailed) {
+    record_failure(cause, 0);
+  }
+  if (state_ == SourceState::kAwaitingFallback && previous_state != state_) {
+    const bool may_restart = previous_state == SourceState::kAttached && error.code != ErrorCode::kTimeout;
+    feed::Duration delay = kAgentRestartTime + std::random_device()() % kAgentRestartTime.count() * 1ms;
+    if (options_.daemon_id) delay = limit_fallback_delay(delay, confirmation_time, os::BootClock::now());
+    schedule_direct_connection(may_restart ? delay : 0ms, get_held_sections());
+  }
+  publish_state();
+}
+
+void Subscription::record_agent_denial(const Error& error, bool was_attached) {
+  // An agent of release 0.4 names no epoch, but has delivered those before its denial of an attached subscriber.
+  const EpochNumber next_epoch = was_attached ? get_map().get_epoch() + 1 : 0;
+  denial_epoch_ = std::max({denial_epoch_, attachment_->get_disconnect_epoch(), next_epoch});
+  record_failure(error, 0);
+}
+
+Error Subscription::make_agent_failure() const {
+  return {ErrorCode::kIndexFailed,
+          fmt::format("agent {}: it cannot index the epochs after {}; its log names the record",
+                      options_.agent_socket->string(), get_map().get_epoch())};
+}
+
+void Subscription::handle_history_page(const pb::HistoryPage& page) {
+  unanswered_queries_.erase(page.query());
+  EpochRange safe_epochs = direct_ ? direct_->get_indexed_epochs() : attachment_->get_indexed_epochs();
+  // An agent computes no placement, so an epoch that precedes this process may still have ended its predecessor.
+  safe_epochs.first = std::max(safe_epochs.first, first_attached_epoch_);
+  const bool is_retry_scheduled = past_maps_.has_postponed_requests();
+  const ClusterMap map = get_map();
+  past_maps_.handle_page(page, safe_epochs, direct_ ? direct_->get_sections() : map.get_state().contents.sections, map);
+  if (is_retry_scheduled || !past_maps_.has_postponed_requests()) return;
+  history_timer_.start_at(net::Clock::now() + PastMaps::kRetryDelay, [this] { past_maps_.retry_requests(); });
+}
+
+void Subscription::schedule_direct_connection(net::Clock::duration delay, SectionMask sections) {
+  fallback_timer_.start_at(net::Clock::now() + delay, [this, sections] { connect_directly(sections); });
+}
+
+void Subscription::connect_directly(SectionMask sections) {
+  if (!options_.allows_direct_connection) {
+    if (state_ != SourceState::kAttaching) set_state(SourceState::kAwaitingAgent);
+    return;
+  }
+  set_state(SourceState::kAwaitingFallback);
+  if (cache_) cache_->store_permitted_sections(options_.sections == kPublishedSections ? sections : kUnknownSections);
+  has_failed_directly_ = false;
+  direct_ = std::make_unique<DirectConnection>(static_cast<DirectConnection::Owner&>(*this), poller_, config_, options_,
+                                               sections, get_map(), cache_.get(), index_guard_.get());
+  set_state(SourceState::kDirect);
+  if (direct_->get_map().get_epoch() > get_map().get_epoch()) past_maps_.record_map(direct_->get_map());
+  for (const pb::HistoryQuery& query : unanswered_queries_) direct_->get_session().request_history(query);
+  publish_state();
+}
+
+void Subscription::update_failure() {
+  std::optional<Error> error;
+  if (reader_ && reader_->is_writer_failing()) error = make_agent_failure();
+  if (direct_ && direct_->find_index_error() != nullptr) error = *direct_->find_index_error();
+  if (!error && is_connected() && !is_denial_current()) {
+    failure_.error.reset();
+    denial_epoch_ = 0;
+    is_denied_ = false;
+  }
+  if (error && (!failure_.error || failure_.error->code != error->code)) record_failure(*error, 0);
+}
+
+// A stale relay or agent admits by its own epoch, which may precede another one's denial.
+bool Subscription::is_denial_current() const {
+  if (!failure_.error || !is_denial(failure_.error->code)) return false;
+  if (!direct_) return is_stale() && get_map().get_epoch() < denial_epoch_;
+  return feed::is_stale(direct_->get_confirmation_time(), os::BootClock::now()) &&
+         (denial_epoch_ == 0 || direct_->get_session().get_relay_epoch() < denial_epoch_);
+}
+
+void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {
+  ++failure_.count;
+  if (is_denial(error.code)) {
+    ++failure_.denial_count;
+    denial_epoch_ = std::max(denial_epoch_, relay_epoch);
+    if (denial_epoch_ == 0 || denial_epoch_ >= get_map().get_epoch()) is_denied_ = true;
+  } else if (failure_.error && is_denial(failure_.error->code)) {
+    return;
+  }
+  failure_.error = error;
+  failure_.relay_epoch = relay_epoch;
+}
+
+bool Subscription::is_connected() const {
+  return direct_ ? direct_->get_session().is_connected() : reader_.has_value();
+}
+
+void Subscription::publish_direct_map() {
+  const ClusterMap& map = direct_->get_map();
+  const ClusterMap published_map = get_map();
+  const EpochNumber published_epoch = published_map.get_epoch();
+  const bool is_released = map.get_epoch() == published_epoch || direct_->try_release_map(published_epoch, start_time_);
+  // A cached map may have fewer sections than the grant of its own epoch permits.
+  const bool has_other_sections = map.get_epoch() == published_epoch &&
+                                  map.get_state().contents.sections != published_map.get_state().contents.sections;
+  if (has_other_sections || (is_released && map.get_epoch() > published_epoch)) source_.publish_map(map);
+  source_.set_confirmation_time(is_released ? direct_->get_confirmation_time() : feed::kNeverConfirmed);
+  if (is_released) announce_map(map);
+}
+
+void Subscription::publish_state() {
+  CHECK_INVARIANT(reader_.has_value() == (state_ == SourceState::kAttached));
+  CHECK_INVARIANT((direct_ != nullptr) == (state_ == SourceState::kDirect));
+  update_failure();
+  if (direct_) {
+    publish_direct_map();
+  } else if (reader_ && attachment_->get_clock_offset() != clock_offset_) {
+    attach_reader();
+  }
+  if (notice_state_ != NoticeState::kUnused) {
+    const bool was_repeating = std::exchange(notice_state_, get_notice_state()) == NoticeState::kRepeating;
+    const bool was_up = std::exchange(daemon_state_, get_daemon_state()).phase == Phase::kUp;
+    // The notices must see this process's own boot, or they would take the id back from a successor.
+    const bool has_booted = !was_up && daemon_state_.phase == Phase::kUp;
+    if (notice_state_ == NoticeState::kRepeating && (!was_repeating || has_booted)) return repeat_notices();
+    update_notifications();
+  }
+  on_change_();
+}
+
+void Subscription::attach_reader() {
+  clock_offset_ = attachment_->get_clock_offset();
+  source_.attach_reader(*reader_, clock_offset_);
+  if (first_attached_epoch_ == 0) first_attached_epoch_ = reader_->get_epoch();
+}
+
+void Subscription::announce_map(const ClusterMap& map) {
+  if (!options_.on_map || map.get_epoch() <= announced_epoch_) return;
+  announced_epoch_ = map.get_epoch();
+  options_.on_map(map);
+}
+
+void Subscription::update_notifications() {
+  const bool is_daemon_changing = daemon_state_.phase == Phase::kBooting || daemon_state_.phase == Phase::kShuttingDown;
+  if (attachment_) attachment_->set_epoch_notifications(options_.on_map || is_waiting_ || is_daemon_changing);
+}
+
+void Subscription::request_history(const pb::HistoryQuery& query) {
+  unanswered_queries_.insert(query);
+  if (direct_) {
+    direct_->get_session().request_history(query);
+  } else if (attachment_) {
+    attachment_->request_history(query);
+  }
+}
+
+void Subscription::send_notice(const pb::DaemonNotice& notice) {
+  if (reader_) return attachment_->send_notice(notice);
+  pb::SubscriberRequest request;
+  *request.mutable_notice() = notice;
+  if (direct_) direct_->get_session().send_request(std::move(request));
+}
+
+bool Subscription::has_caught_up() const {
+  return direct_ ? direct_->has_caught_up() && direct_->get_map().get_epoch() == get_map().get_epoch()
+                 : reader_.has_value();
+}
+
+void Subscription::repeat_notices() {
+  notice_state_ = get_notice_state();
+  const bool is_fresh = !is_stale() && get_confirmation_time() >= start_time_;
+  if (notice_state_ == NoticeState::kRepeating && (is_fresh || !notices_->is_boot_deferred()))
+    notices_->repeat_notices(get_map().get_state().contents.records, os::BootClock::now(), is_fresh);
+  const feed::Duration delay =
+      notices_->is_boot_deferred() ? kDeferredBootPollInterval : feed::DaemonNotices::kRepeatInterval;
+  notice_timer_.start_at(net::Clock::now() + delay, [this] { repeat_notices(); });
+  publish_state();
+}
+
+void Subscription::report_status(StatusNotices notices) {
+  require_daemon();
+  status_sender_.add_report(std::move(notices));
+  send_status_notices();
+}
+
+void Subscription::send_status_notices() {
+  if (!status_sender_.send_due_notices(std::bind_front(&Subscription::send_notice, this), os::BootClock::now())) return;
+  status_timer_.start_at(net::Clock::now() + StatusSender::kPollInterval, [this] { send_status_notices(); });
+}
+
+void Subscription::send_peering_requests() {
+  has_new_peering_requests_ = false;
+  const ClusterMap map = get_map();
+  const bool can_send = has_caught_up() && notices_->is_up(map.get_state().contents.records);
+  peering_requests_->send_due_requests(map, can_send, os::BootClock::now());
+  if (!peering_requests_->has_pending_requests()) return;
+  peering_timer_.start_at(net::Clock::now() + PeeringRequests::kPollInterval, [this] { send_peering_requests(); });
+}
+
+feed::DaemonState Subscription::get_daemon_state() const {
+  if (!notices_) return {};
+  const feed::TimePoint confirmation_time = get_confirmation_time();
+  return notices_->get_state(get_map().get_state().contents.records, confirmation_time);
+}
+
+}  // namespace clustermap::client

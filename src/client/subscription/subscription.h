@@ -1,0 +1,187 @@
+#pragma once
+
+#include "client/daemon/peering_requests.h"
+#include "client/daemon/status_sender.h"
+#include "client/past/past_maps.h"
+#include "client/subscription/map_source.h"
+#include "client/subscription/source_state.h"
+#include "client/subscription/subscription_options.h"
+#include "client/subscription/subscription_status.h"
+#include "client/transport/attachment.h"
+#include "client/transport/direct_connection.h"
+#include "feed/daemon_notices.h"
+
+namespace clustermap::client {
+
+inline constexpr char kForkedMessage[] = "the client was created before fork(); create another in this process";
+
+// The core of the library, which Client, the C interface and the Python subscriber wrap. It reads the store of the
+// host's agent if there is one, and otherwise connects to a relay. It starts no thread and never waits for the network.
+// Use it from one thread at a time, except for the functions marked thread-safe.
+class Subscription final : private AttachmentListener, private DirectConnection::Owner {
+ public:
+  using NoticeChange = std::function<void(feed::DaemonNotices&, const RecordReader&)>;
+  // The last failure of a connection or an attempt. A denial stands until the identity is accepted again.
+  struct Failure {
+    std::optional<Error> error{};
+    uint64_t count = 0;
+    uint64_t denial_count = 0;
+    EpochNumber relay_epoch = 0;
+  };
+
+  // Without an agent, this also loads the cache. Throws ClientError `invalid_argument`, `io_error` or `cache_locked`.
+  Subscription(const ClientConfig& config, SubscriptionOptions options);
+  ~Subscription() override;
+
+  // Readable while process_events() has work. All callbacks run from the constructor or from process_events().
+  int get_descriptor() const { return poller_.get_descriptor(); }
+  void process_events() {
+    run_or_restart([this] { poller_.process_events(); });
+  }
+  // An exception from `work`, as for a lack of memory, becomes the failure `io_error`, and the connections start again.
+  void run_or_restart(const std::function<void()>& work);
+  // What run_or_restart() does after an exception with the message `cause`.
+  void restart_connections(const char* cause);
+
+  // These six are thread-safe, and also work in a child of fork(), where the map is stale.
+  ClusterMap get_map() const { return source_.get_map(); }
+  // get_map() on behalf of the application, which then is not idle. See ReadScheduler.
+  ClusterMap request_map() const {
+    if (!was_map_requested_.load(std::memory_order_relaxed)) was_map_requested_.store(true, std::memory_order_relaxed);
+    return get_map();
+  }
+  bool is_stale() const { return feed::is_stale(get_confirmation_time(), os::BootClock::now()); }
+  // A later get_map() has every command that was acknowledged before this time.
+  feed::TimePoint get_confirmation_time() const {
+    return is_forked() ? feed::kNeverConfirmed : source_.get_confirmation_time();
+  }
+  const std::string& get_instance_id() const { return options_.instance_id; }
+  // True in a child of fork(). It must call nothing else, and must not destroy this object.
+  bool is_forked() const;
+  // Thread-safe. Whether the identity is denied, and not merely in an epoch before that of get_map().
+  bool is_denied() const { return is_denied_; }
+  // Thread-safe. Throws ClientError `forked`.
+  void require_own_process() const;
+
+  SubscriptionStatus get_status() const;
+  // Thread-safe. Empty unless process_events() is blocked in a write to the cache.
+  std::string describe_cache_stall() const { return cache_ ? cache_->describe_stall() : ""; }
+  // The agent's store, if attached. While its epoch stays the same, only process_events() can change the map.
+  const std::optional<StoreReader>& get_store() const { return reader_; }
+  void prefetch_map() const { source_.prefetch_map(); }
+  const Failure& get_failure() const { return failure_; }
+  // True until the agent has either admitted or failed this subscriber for the first time.
+  bool is_attaching() const { return attachment_ && state_ == SourceState::kAttaching; }
+  // `handler` is called whenever the map or the status may have changed.
+  void set_change_handler(std::function<void()> handler) { on_change_ = std::move(handler); }
+  // While set, each epoch from an agent causes a call of that handler.
+  void set_waiting(bool is_waiting);
+  // The epochs of `request` must not exceed that of get_map().
+  void request_past_map(const PastMaps::Request& request);
+
+  // Thread-safe. Throws ClientError `forbidden` for a client.
+  void require_daemon() const;
+  // Runs `change` on the daemon's notices, and sends what is due.
+  void change_notices(const NoticeChange& change);
+  // Thread-safe. Throws as require_daemon() does.
+  DaemonId get_daemon_id() const;
+  // A report is dropped unless the daemon is up and connected.
+  void report_status(StatusNotices notices);
+  // Runs `change` on the daemon's peering requests. Those of consecutive calls are sent together.
+  void change_peering_requests(const std::function<void(PeeringRequests&)>& change);
+
+ private:
+  // A daemon's notices depend on its own record, so they are repeated only on a map that has caught up.
+  enum class NoticeState : uint8_t { kUnused, kAwaitingMap, kRepeating };
+
+  HeldEpoch get_held_epoch() const override;
+  Status handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) override;
+  feed::TimePoint get_store_confirmation_time() const override { return reader_->get_confirmation_time(); }
+  void handle_store_change() override { publish_state(); }
+  Status handle_epoch(std::string_view roots, const pb::EpochDelta* delta) override;
+  void handle_disconnect(const Error& error) override;
+  void handle_history_page(const pb::HistoryPage& page) override;
+
+  bool is_cut_off() const override;
+  void handle_revocations(const pb::Revocations& revocations) override;
+  const RecordSet& get_revocations() const override { return revoked_records_; }
+
+  void handle_direct_map(const ClusterMap& map) override { past_maps_.record_map(map); }
+  void handle_direct_change() override { publish_state(); }
+  void handle_direct_failure(const Error& error, EpochNumber epoch) override;
+  bool handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) override;
+  // Returns true if nothing would notice that an epoch is read late.
+  bool check_idleness() override;
+
+  void start_connections();
+  // Releases what `state` does not use. The caller creates `reader_` or `direct_`.
+  void set_state(SourceState state);
+  void schedule_direct_connection(net::Clock::duration delay, SectionMask sections);
+  // Replaces an earlier direct connection.
+  void connect_directly(SectionMask sections);
+  SectionMask get_held_sections() const;
+  bool is_denial_current() const;
+  Error make_agent_failure() const;
+  void update_failure();
+  void record_agent_denial(const Error& error, bool was_attached);
+  void record_failure(const Error& error, EpochNumber relay_epoch);
+  bool is_connected() const;
+  bool has_caught_up() const;
+  void publish_direct_map();
+  void publish_state();
+  void attach_reader();
+  void announce_map(const ClusterMap& map);
+  void update_notifications();
+  void request_history(const pb::HistoryQuery& query);
+  void send_notice(const pb::DaemonNotice& notice);
+  NoticeState get_notice_state() const { return has_caught_up() ? NoticeState::kRepeating : NoticeState::kAwaitingMap; }
+  void repeat_notices();
+  void send_peering_requests();
+  void send_status_notices();
+  feed::DaemonState get_daemon_state() const;
+
+  const ClientConfig config_;
+  const SubscriptionOptions options_;
+  const uint64_t fork_count_;
+  mutable std::atomic<bool> was_map_requested_ = true;  // Since the last check_idleness().
+  const feed::TimePoint start_time_ = os::BootClock::now();
+  std::function<void()> on_change_ = [] {};
+  net::Poller poller_;
+  std::unique_ptr<CacheWriter> cache_;
+  std::unique_ptr<FirstIndexGuard> index_guard_ = cache_ ? std::make_unique<FirstIndexGuard>(*cache_) : nullptr;
+  MapSource source_;
+  SourceState state_ = SourceState::kAttaching;
+  EpochNumber announced_epoch_ = 0;
+  EpochNumber first_attached_epoch_ = 0;
+  CrashGuard crash_guard_{poller_};
+  PastMaps past_maps_;
+  HistoryQuerySet unanswered_queries_;
+  net::Poller::Timer history_timer_{poller_};
+  // Used while the map lacks the topology section.
+  pb::Revocations revocations_;
+  RecordSet revoked_records_;
+  bool has_failed_directly_ = false;  // The last failure of `direct_` was no denial.
+  Failure failure_;
+  std::atomic<bool> is_denied_ = false;
+  EpochNumber denial_epoch_ = 0;  // The latest in which the current denial is known to hold, or 0.
+  EpochNumber grant_epoch_ = 0;   // That of the last refusal which has changed the sections.
+  bool is_waiting_ = false;
+  net::Clock::time_point map_request_time_;
+  NoticeState notice_state_ = NoticeState::kUnused;
+  feed::DaemonState daemon_state_;
+  std::optional<feed::DaemonNotices> notices_;
+  net::Poller::Timer notice_timer_{poller_};
+  std::optional<PeeringRequests> peering_requests_;
+  net::Poller::Timer peering_timer_{poller_};
+  bool has_new_peering_requests_ = false;
+  StatusSender status_sender_;
+  net::Poller::Timer status_timer_{poller_};
+  net::Poller::Timer fallback_timer_{poller_};
+  std::optional<StoreReader> reader_;  // Exactly in kAttached.
+  bool is_following_store_ = false;    // Of `source_`. It outlasts `reader_` if detaching throws.
+  feed::Duration clock_offset_{};
+  std::optional<Attachment> attachment_;
+  std::unique_ptr<DirectConnection> direct_;  // Exactly in kDirect.
+};
+
+}  // namespace clustermap::client

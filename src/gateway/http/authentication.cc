@@ -1,0 +1,47 @@
+#include "gateway/http/authentication.h"
+
+#include <boost/beast/core/string.hpp>
+
+#include "map/access.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "records/sha256.h"
+
+namespace clustermap::gateway {
+namespace {
+
+// With correct clocks, ReplicaStatus::expiry_time_ms is less than this behind the cluster time.
+constexpr int64_t kMaxExpiryLagMs = 2000;
+
+}  // namespace
+
+std::string_view get_bearer_token(std::string_view authorization) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const size_t start = authorization.find_first_not_of(' ', kScheme.size());
+  if (start == std::string_view::npos || !boost::beast::iequals(authorization.substr(0, kScheme.size()), kScheme))
+    return {};
+  return authorization.substr(start);
+}
+
+std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view authorization) {
+  const std::string_view token = get_bearer_token(authorization);
+  if (token.empty()) return std::nullopt;
+  std::string credential(to_view(compute_sha256({token})));
+  const auto* record = map::find_decoded<fb::Token>(replica.get_state().records, map::make_token_key(credential));
+  if (record == nullptr || map::has_expired(record->expires_at_ms(), replica.get_cluster_time_ms()))
+    return std::nullopt;
+  // Only a member that marks its answers as stale may rely on its own clock. With quorum, a request's read barrier can
+  // pass although is_stale() is true.
+  if (record->expires_at_ms() != 0 && replica.get_status().expiry_time_ms() == 0 && replica.get_status().quorum())
+    return std::nullopt;
+  return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin,
+                record->role() == fb::Role::Reader};
+}
+
+bool is_expiry_uncertain(const ReplicaClient& replica, std::string_view authorization) {
+  const std::string key = map::make_token_key(to_view(compute_sha256({get_bearer_token(authorization)})));
+  const auto* record = map::find_decoded<fb::Token>(replica.get_state().records, key);
+  return record != nullptr && record->expires_at_ms() > replica.get_status().expiry_time_ms() + kMaxExpiryLagMs;
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,228 @@
+#include "gateway/http/router.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "gateway/commands/command_declarations.h"
+#include "gateway/http/authentication.h"
+#include "gateway/http/target.h"
+#include "gateway/responses.h"
+#include "gateway/services.h"
+
+namespace clustermap::gateway {
+namespace {
+
+constexpr size_t kMaxRequestIdBytes = 128;
+
+// Returns nullptr after it has responded with an error.
+const Route* find_route(Exchange& exchange) {
+  const std::string_view path = get_path(exchange.target);
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& route : get_routes()) {
+    const std::string_view method = route.name.substr(0, route.name.find(' '));
+    auto argument = match_path(get_path(route.name.substr(method.size() + 1)), path);
+    if (!argument) continue;
+    if (method == exchange.method) {
+      exchange.route_name = route.name;
+      exchange.path_argument = std::move(*argument);
+      return &route;
+    }
+    allowed_methods.push_back(method);
+  }
+  if (allowed_methods.empty()) {
+    send_error(exchange, {ErrorCode::kUnknownRoute, fmt::format("no route matches '{}'; see /v1/openapi.json", path)});
+    return nullptr;
+  }
+  const std::string allowed = fmt::to_string(fmt::join(allowed_methods, ", "));
+  Response response = make_error_response(
+      exchange, {ErrorCode::kMethodNotAllowed, fmt::format("'{}' takes {}, not {}", path, allowed, exchange.method)});
+  response.extra_headers = fmt::format("Allow: {}\r\n", allowed);
+  exchange.send_response(std::move(response));
+  return nullptr;
+}
+
+// Ignoring a parameter would be unsafe: a misspelled dry_run would commit.
+void check_parameter_names(const Route& route, const Exchange& exchange) {
+  if (route.access == Access::kPublic || route.access == Access::kQuery) return;
+  for (const auto& [name, value] : exchange.parameters) {
+    if (std::ranges::count(route.parameter_names, name) != 0) continue;
+    if (!exchange.is_write() && is_consistency_parameter(name)) continue;
+    throw_invalid_parameter(
+        name, fmt::format("is unknown; {} takes [{}]", route.name, fmt::join(route.parameter_names, ", ")));
+  }
+}
+
+void check_cluster_id(const Services& services, const Exchange& exchange) {
+  if (exchange.cluster_id.empty() || exchange.cluster_id == services.config.cluster_id) return;
+  throw Error{ErrorCode::kWrongCluster,
+              fmt::format("this member does not belong to cluster_id '{}'", exchange.cluster_id),
+              "Clustermap-Cluster-Id"};
+}
+
+void check_consistency(const Services& services, const Exchange& exchange) {
+  if (const auto entry = exchange.parameters.find("consistency"); entry != exchange.parameters.end()) {
+    if (entry->second != "linearizable") throw_invalid_parameter(entry->first, "must be 'linearizable' or absent");
+    if (exchange.is_stale) throw make_no_quorum_error();
+  }
+  const EpochNumber epoch = services.replica.get_state().epoch;
+  const EpochNumber min_epoch = find_integer(exchange.parameters, "min_epoch").value_or(0);
+  if (epoch < min_epoch) {
+    throw Error{ErrorCode::kEpochNotReached,
+                fmt::format("this member has epoch {}, below min_epoch {}", epoch, min_epoch), "min_epoch"};
+  }
+}
+
+// A connection with an open request is never replaced, so one principal's requests must not occupy all of them.
+void count_open_request(Services& services, Exchange& exchange, const Route& route) {
+  const std::string& principal = exchange.caller.principal;
+  if (principal.empty()) return;
+  const size_t max_count = services.settings.max_connections / 4 * 3;
+  exchange.is_priority = route.access == Access::kCommand && is_priority_request(exchange.body);
+  size_t& count = services.open_request_counts[principal];
+  if (count >= (exchange.is_priority ? services.settings.max_connections / 8 * 7 : max_count)) {
+    throw Error{ErrorCode::kOverloaded,
+                fmt::format("principal '{}' already has {} open requests on this member", principal, count)};
+  }
+  ++count;
+  exchange.send_response = [&services, principal,
+                            send_response = std::move(exchange.send_response)](Response response) {
+    if (--services.open_request_counts[principal] == 0) services.open_request_counts.erase(principal);
+    send_response(std::move(response));
+  };
+}
+
+Error make_uncertain_expiry_error() {
+  return {ErrorCode::kUnavailable,
+          "the members' clocks are unknown or disagree on whether the bearer token has expired; retry, and correct any "
+          "clock that health reports as clock_skew"};
+}
+
+// A request may wait for a minute, and then read what was committed after the withdrawal of its token. The outcome of a
+// command is always sent: its token was checked at apply, and it may have withdrawn that token itself.
+void authenticate_again_on_response(const Services& services, Exchange& exchange) {
+  if (exchange.caller.principal.empty()) return;
+  exchange.send_response = [&services, &exchange,
+                            send_response = std::move(exchange.send_response)](Response response) {
+    const bool has_data = response.status == 200 || response.status == 409 || response.status == 504;
+    if (has_data && !response.is_outcome && find_caller(services.replica, exchange.authorization) != exchange.caller) {
+      Error error{ErrorCode::kUnauthorized, "the bearer token was revoked or rotated, or expired, during the request"};
+      if (is_expiry_uncertain(services.replica, exchange.authorization)) error = make_uncertain_expiry_error();
+      response = make_error_response(exchange, error);
+    }
+    send_response(std::move(response));
+  };
+}
+
+void call_handler(Services& services, const ExchangePtr& exchange, const Route& route) {
+  try {
+    count_open_request(services, *exchange, route);
+    authenticate_again_on_response(services, *exchange);
+    if (!exchange->is_write()) check_consistency(services, *exchange);
+    route.handler(services, exchange);
+  } catch (const Error& error) {
+    send_error(*exchange, error);
+  }
+}
+
+bool authenticate_caller(const Services& services, Exchange& exchange) {
+  if (!services.has_records()) return false;
+  auto caller = find_caller(services.replica, exchange.authorization);
+  if (caller) exchange.caller = std::move(*caller);
+  return caller.has_value();
+}
+
+Error record_failed_authentication(Services& services, const Exchange& exchange, const char* reason) {
+  if (services.authentication_log_bucket.try_take_tokens(1, net::Clock::now())) {
+    spdlog::warn("authentication_failed address={} route={:?} unlogged_count={} reason={}", exchange.get_peer_address(),
+                 exchange.route_name, std::exchange(services.unlogged_authentication_count, 0), reason);
+  } else {
+    ++services.unlogged_authentication_count;
+  }
+  return {ErrorCode::kUnauthorized, reason};
+}
+
+std::optional<Error> check_caller(Services& services, Exchange& exchange) {
+  if (exchange.is_write() && exchange.is_stale) return make_no_quorum_error();
+  if (!services.has_records()) {
+    return Error{ErrorCode::kRecovering, "this member serves no records until it has caught up; use another member"};
+  }
+  if (authenticate_caller(services, exchange)) return std::nullopt;
+  if (!exchange.is_stale) {
+    if (is_expiry_uncertain(services.replica, exchange.authorization)) return make_uncertain_expiry_error();
+    return record_failed_authentication(services, exchange, "the bearer token is unknown, revoked or expired");
+  }
+  // A later epoch may have the token, so the client must try another member.
+  Error error = record_failed_authentication(
+      services, exchange, "this member has no quorum, and the bearer token is not in its stale records");
+  error.code = ErrorCode::kNoQuorum;
+  return error;
+}
+
+void authorize_request(Services& services, const ExchangePtr& exchange, const Route& route) {
+  if (route.access == Access::kPublic || (route.access == Access::kStatus && !services.has_records())) {
+    return call_handler(services, exchange, route);
+  }
+  if (get_bearer_token(exchange->authorization).empty()) {
+    throw record_failed_authentication(services, *exchange,
+                                       "the request needs the header 'Authorization: Bearer TOKEN'");
+  }
+  if (route.access == Access::kCommand && authenticate_caller(services, *exchange)) {
+    return call_handler(services, exchange, route);
+  }
+  authenticate_after_barrier(services, exchange, [&services, exchange, &route](const Status& status) {
+    if (!status) return send_error(*exchange, status.error());
+    const bool is_forbidden = route.access == Access::kAdmin
+                                  ? !exchange->caller.is_admin
+                                  : route.access == Access::kWriter && exchange->caller.is_reader;
+    if (!is_forbidden) return call_handler(services, exchange, route);
+    const char* role = route.access == Access::kAdmin ? "admin" : "orchestrator";
+    send_error(*exchange,
+               {ErrorCode::kForbidden, fmt::format("{} requires the {} role, which principal '{}' does not have",
+                                                   route.name, role, exchange->caller.principal)});
+  });
+}
+
+}  // namespace
+
+void check_request_id(std::string_view request_id) {
+  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
+  if (request_id.empty() || request_id.size() > kMaxRequestIdBytes || !std::ranges::all_of(request_id, is_printable)) {
+    throw Error{ErrorCode::kInvalidRequestId,
+                fmt::format("a request id must have 1 to {} printable ASCII characters", kMaxRequestIdBytes),
+                "Idempotency-Key"};
+  }
+}
+
+void route_request(Services& services, const ExchangePtr& exchange) {
+  try {
+    const Route* route = find_route(*exchange);
+    if (route == nullptr) return;
+    if (route->name.find("{request_id}") != std::string_view::npos) {
+      // HTTP strips the outer whitespace of Idempotency-Key, so the command that was sent with this text has no such
+      // id.
+      absl::StripAsciiWhitespace(&exchange->path_argument);
+      if (exchange->is_write()) exchange->request_id = exchange->path_argument;
+    }
+    check_cluster_id(services, *exchange);
+    exchange->parameters = parse_parameters(exchange->target);
+    check_parameter_names(*route, *exchange);
+    if (exchange->has_idempotency_key) check_request_id(exchange->request_id);
+    authorize_request(services, exchange, *route);
+  } catch (const Error& error) {
+    send_error(*exchange, error);
+  }
+}
+
+void authenticate_after_barrier(Services& services, const ExchangePtr& exchange, std::function<void(Status)> on_done) {
+  auto on_barrier = [&services, exchange, on_done = std::move(on_done)](bool is_current) {
+    exchange->is_stale = !is_current;
+    const auto error = check_caller(services, *exchange);
+    on_done(error ? Status(*error) : Status());
+  };
+  services.quorum_gate.wait_for_read_barrier(std::move(on_barrier));
+}
+
+}  // namespace clustermap::gateway

@@ -1,0 +1,53 @@
+"""`clustermapd repair` keeps the module's indexes and totals consistent with the records."""
+
+import subprocess
+
+from harness import BINARY_DIRECTORY
+from harness.agents import create_key_file
+from harness.replica_connection import make_local_command
+from harness.scripted_replica import get_message_type
+from integration.rest_api.test_final_outcomes import submit_commands
+from integration.restore.test_restore import list_items
+
+
+def delete_record(member, key):
+    """Returns the warnings."""
+    command = [BINARY_DIRECTORY / "clustermapd", "repair", "--config", member.config_file, "--delete", key]
+    return subprocess.run(command, capture_output=True, text=True, check=True).stderr
+
+
+def create_host_daemon(cluster, daemon_id):
+    cluster.apply_command({"type": "daemon.create", "id": daemon_id, "host": "h", "rack": "r", "weight": 1})
+
+
+def list_host_daemon_ids(cluster):
+    return [item.get("id") for item in list_items(cluster, "daemons?host=h&consistency=linearizable")]
+
+
+def test_deletion_leaves_no_index_entry(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    for daemon_id in (0, 1):
+        create_host_daemon(cluster, daemon_id)
+    cluster.apply_command({"type": "pool.create", "name": "p", "pg_count": 8, "size": 3})
+    key = create_key_file(tmp_path / "key.pem")
+    cluster.apply_command({"type": "client.grant", "name": "vm", "public_keys": [key], "pools": {"p": "rw"}})
+    for member, key in zip(cluster.members, ("a/client/vm", "t/daemon/0000000000")):
+        assert delete_record(member, key) == ""
+    assert list_host_daemon_ids(cluster) == [1]
+    assert list_items(cluster, "clients?pool=p") == []
+    create_host_daemon(cluster, 2)
+    cluster.apply_command({"type": "pool.delete", "name": "p", "confirm": "p", "force": True})
+
+
+def test_rebuild_that_is_sent_again_to_a_new_leader_gets_its_result(create_cluster):
+    """A member repeats an unanswered submission after a change of leader."""
+    cluster = create_cluster(member_count=3)
+    rebuild = make_local_command(b"", kind="REPAIR", description=b'{"type":"repair.rebuild"}')
+    leader = cluster.wait_for_leader()
+    [first_answer] = submit_commands(leader, [rebuild])
+    assert first_answer.result.kind == get_message_type("Command").CONTINUE_MIGRATION
+    leader.kill()
+    new_leader = cluster.wait_for_leader()
+    answers = submit_commands(new_leader, [rebuild, rebuild | {"description": b'{"type":"repair"}'}])
+    assert answers[0] == first_answer
+    assert answers[1].refused.code == b"request_id_reused"
