@@ -5,6 +5,7 @@ import pytest
 
 from harness import Cluster
 from harness.library import key_file, open_client, public_key, remove_mark_copies, start_program  # noqa: F401
+from harness.scheduling import pytest_addoption, pytest_collection_modifyitems, pytest_configure  # noqa: F401
 
 LOG_TAIL_LINE_COUNT = 40
 

@@ -12,12 +12,12 @@ from pathlib import Path
 from typing import Any
 
 from harness.ports import PortRange
+from harness.processes import list_group_processes
 from harness.rest import Response, send_request
 from harness.waiting import wait_until
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = Path(os.environ.get("CLUSTERMAP_BINARY_DIRECTORY", REPOSITORY_DIRECTORY / "build/release/bin"))
-LIVE_STATES = "D,R,S,T,t"
 MEMBER_PORT_COUNT = 3
 LIBRARY_FILE = os.environ.setdefault(
     "CLUSTERMAP_LIBRARY", str(REPOSITORY_DIRECTORY / "build/release/src/client/libclustermap.so")
@@ -78,22 +78,19 @@ class Node:
         """Lists live processes of the node, such as the "worker" processes whose parent is the "replica"."""
         if self.process is None:
             return []
-        command = ["pgrep", "--pgroup", str(self.process.pid), "--runstates", LIVE_STATES]
+        processes = [process for process in list_group_processes(self.process.pid) if not process.is_zombie]
         if parent_role is not None:
-            command += ["--parent", ",".join(map(str, self.find_process_ids(parent_role) or [0]))]
-        if role is not None:
-            command += ["--full", f" {role} --"]
-        return [int(line) for line in subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout.split()]
-
-    def _has_threads(self) -> bool:
-        """A process whose main thread is a zombie keeps its sockets and locks until its last thread has exited."""
-        assert self.process is not None
-        command = ["pgrep", "--lightweight", "--pgroup", str(self.process.pid), "--runstates", LIVE_STATES]
-        return subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode == 0
+            parent_ids = self.find_process_ids(parent_role)
+            processes = [process for process in processes if process.parent_id in parent_ids]
+        return [process.id for process in processes if role is None or f" {role} --" in process.command_line]
 
     def _wait_for_exit(self) -> None:
         if self.process is not None:
-            wait_until(lambda: not (self.find_process_ids() or self._has_threads()), f"exit of {self.directory.name}")
+            group_id = self.process.pid
+            wait_until(
+                lambda: all(process.has_exited for process in list_group_processes(group_id)),
+                f"exit of {self.directory.name}",
+            )
             self.process.wait()
             self.process = None
 
