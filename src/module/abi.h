@@ -16,6 +16,10 @@ inline constexpr char kImportModule[] = "host_v3";
 // without that export has kFirstRecordFormat and never receives Operation::kMigrate.
 inline constexpr char kRecordFormatExportPrefix[] = "record_format_";
 inline constexpr uint32_t kFirstRecordFormat = 1;
+// No module converts records down to an earlier format than this one, which is that of release 0.6.
+inline constexpr uint32_t kOldestRollbackFormat = 5;
+inline constexpr std::string_view kNoRollbackMessage =
+    "a finalization cannot be rolled back to release 0.5 or earlier, which cannot read the records of release 0.6";
 
 enum class Operation : uint32_t {
   kAdmit,    // Validates the command, then runs its handler. The host discards the writes.

@@ -16,12 +16,12 @@ namespace clustermap::module {
 
 inline constexpr std::string_view kTotalsKey = "s/totals";
 inline constexpr std::string_view kIndexPrefix = "s/i/";
-// The indexes that record format 1 lacks. Its module rejects a map with an unknown entry under kIndexPrefix.
+// The indexes that record format 1 lacks.
 // A further index belongs under abi::kFormatIndexPrefix, where a finalization builds it without delaying commands.
 inline constexpr std::string_view kAddedIndexPrefix = "s/x/";
 #ifdef CLUSTERMAP_NEXT
-// The clients by name. Record format 5 adds this index.
-inline constexpr std::string_view kNextIndexPrefix = "s/x/format/5/";
+// The clients by name. Record format 6 adds this index.
+inline constexpr std::string_view kNextIndexPrefix = "s/x/format/6/";
 #endif
 // Active daemons, as CLASS/RACK/HOST/ID.
 inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";

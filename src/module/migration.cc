@@ -3,7 +3,6 @@
 #include <charconv>
 #include <cstring>
 
-#include "base/rollback_markers.h"
 #include "module/commands/removal_marks.h"
 #include "module/dependent_records.h"
 #include "module/errors.h"
@@ -26,12 +25,7 @@ struct Step {
   int64_t unmatched_entry_count = 0;  // The index entries found so far, less those that the visited records have.
   std::string next_key{};
 
-  bool is_index_kept(std::string_view key) const {
-#ifdef CLUSTERMAP_NEXT
-    if (key.starts_with(kNextIndexPrefix)) return formats.target_format >= 5;
-#endif
-    return formats.target_format > abi::kFirstRecordFormat || key.starts_with(kIndexPrefix);
-  }
+  bool is_index_kept(std::string_view key) const { return !abi::is_later_index_key(key, formats.target_format); }
 };
 
 // One scan. `migrate_key` must be idempotent after the earlier passes, because an activation can start over.
@@ -130,8 +124,9 @@ Status register_token_owner(Step& step, std::string_view key) {
 
 // The modules with this record format or a later one maintain the owner and the pools of an absent client's fences.
 constexpr uint32_t kFenceScopeFormat = 4;
-// While an earlier module is active: the command index, in decimal, up to which those records were maintained.
+// A rollback from release 0.5 wrote this: the command index, in decimal, up to which those records were maintained.
 constexpr std::string_view kFenceScopeIndexKey = "s/fence-scope-index";
+constexpr std::string_view kRollbackKeys[] = {kFenceScopeIndexKey, "s/upgraded_from_format_2", "s/needs_rollback"};
 
 // False only if the client was not revoked after kFenceScopeIndexKey, and one of its fences is unchanged since then.
 bool may_have_new_fence_owner(const Transaction& transaction, std::string_view client_name) {
@@ -148,17 +143,6 @@ bool may_have_new_fence_owner(const Transaction& transaction, std::string_view c
     return !has_unchanged_fence && ++visited_count < kMaxVisitedCount;
   });
   return !has_unchanged_fence;
-}
-
-void update_fence_scope_index(Step& step) {
-  Transaction& transaction = step.transaction;
-  const bool has_index = transaction.find_record(kFenceScopeIndexKey).has_value();
-  if (step.formats.target_format >= kFenceScopeFormat) {
-    if (has_index) transaction.send_write(kFenceScopeIndexKey, std::nullopt);
-  } else if (step.formats.source_format >= kFenceScopeFormat && !has_index) {
-    // An existing index is from before an unfinished finalization, and still applies.
-    transaction.send_write(kFenceScopeIndexKey, concatenate_text(transaction.get_header().command_index));
-  }
 }
 
 // The module of release 0.4 keeps the owner and the pools of a client's fences after its grant or its last fence.
@@ -240,14 +224,11 @@ std::string_view read_formats(Step& step, std::string_view body) {
   return body.substr(sizeof step.formats);
 }
 
-void reset_rollback_markers(Step& step) {
-  if (step.formats.source_format > 2 && step.formats.target_format > 2) return;
-  for (const std::string_view key : {kUpgradedFromFormat2Key, kNeedsRollbackKey}) {
-    if (key == kUpgradedFromFormat2Key && step.formats.source_format == 2 && step.formats.target_format > 2) {
-      step.transaction.send_write(key, "1");
-    } else if (step.transaction.find_record(key)) {
-      step.transaction.send_write(key, std::nullopt);
-    }
+// Deletes what release 0.5 stored for a rollback to an earlier release.
+void delete_rollback_records(Step& step) {
+  if (step.formats.target_format < abi::kOldestRollbackFormat) return;
+  for (const std::string_view key : kRollbackKeys) {
+    if (step.transaction.find_record(key)) step.transaction.send_write(key, std::nullopt);
   }
 }
 
@@ -271,8 +252,7 @@ Status run_passes(Step& step, const StepPlan& plan, std::string_view cursor) {
   if (step.pass_index < std::size(kPasses)) {
     write_cursor(step);
   } else if (plan.migrates) {
-    reset_rollback_markers(step);
-    update_fence_scope_index(step);
+    delete_rollback_records(step);
   }
   return {};
 }
@@ -312,7 +292,9 @@ void undo_visit(Step& step, std::string_view key, std::string_view previous_valu
 
 Status run_migration_step(const Request& request) {
   Step step{Transaction(request.header)};
-  return run_passes(step, {.migrates = true}, read_formats(step, request.body));
+  const std::string_view cursor = read_formats(step, request.body);
+  RETURN_IF_ERROR(check_formats(step.formats));
+  return run_passes(step, {.migrates = true}, cursor);
 }
 
 Status run_check_step(const Request& request) {

@@ -6,8 +6,11 @@
 #include "base/result.h"
 #include "module/abi.h"
 
-// Format 1 has only the indexes under kIndexPrefix. Format 2 adds those under kAddedIndexPrefix.
+// The conversions between record formats. Releases 0.1 to 0.6 have the formats 1, 2, 3, 3, 4 and 5.
 namespace clustermap::module {
+
+// Fails for a migration down to a format before abi::kOldestRollbackFormat.
+Status check_formats(abi::MigrationHeader formats);
 
 // Returns the value of the record in `formats.target_format`, or nullopt if that is `value`, which may already be
 // converted. An empty value deletes the record. Fails if a module of that format would misread the record.

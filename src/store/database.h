@@ -18,7 +18,7 @@ namespace clustermap::store {
 inline constexpr uint32_t kFormatVersion = 1;
 // Replaces it in a store whose history has gaps. Release 0.4.0 would take them for trimmed rows, and refuses this.
 inline constexpr uint32_t kGapFormatVersion = 1001;
-// Replaces it in a store that has kNeedsRollbackKey.
+// Releases 0.3 to 0.5 wrote this into a store that release 0.2 had to refuse.
 inline constexpr uint32_t kNeedsRollbackFormatVersion = 1002;
 inline constexpr const char* kFormatVersionKey = "format_version";
 // Starts the keys of the ResultArchive. They are in Table::kState, because release 0.4 opens no store with another

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "base/rollback_markers.h"
 #include "protocol/quarantine.h"
 #include "store/rewind.h"
 
@@ -125,9 +124,7 @@ void StateStore::write_state() {
                     unsealed_writes_.substr(stored_unsealed_bytes_));
     stored_unsealed_bytes_ = unsealed_writes_.size();
   }
-  const uint64_t format_version = sealed_.records.find_record(kNeedsRollbackKey) ? kNeedsRollbackFormatVersion
-                                  : history_.has_gaps()                          ? kGapFormatVersion
-                                                                                 : kFormatVersion;
+  const uint64_t format_version = history_.has_gaps() ? kGapFormatVersion : kFormatVersion;
   if (std::exchange(stored_format_version_, format_version) != format_version)
     buffer_.put_row(Table::kState, kFormatVersionKey, encode_number(format_version));
   buffer_.put_row(Table::kState, kStateKey, state_.SerializeAsString());

@@ -32,7 +32,7 @@ struct TestMap {
   pb::InvocationResult run_operation(abi::Operation operation, const pb::Command& command = {});
   pb::InvocationResult apply_command(const json& body, std::string_view principal = "admin");
   // Returns the records after all steps of a migration, or its error.
-  Result<RecordSet> migrate_records(abi::MigrationHeader formats = {3, 3});
+  Result<RecordSet> migrate_records(abi::MigrationHeader formats = {5, 5});
   // Checks the invariants, and that a rebuild would change no derived record.
   pb::InvocationResult check_map();
   // These throw std::runtime_error unless the module succeeds.

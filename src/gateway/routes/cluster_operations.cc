@@ -145,6 +145,9 @@ void submit_if_permitted(Services& services, const ExchangePtr& exchange, const 
 void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
   // The leader refuses an empty body, unless the command is a retry.
   const auto wasm = services.replica.get_state().records.find_record(kPreviousCodeKey);
+  if (wasm && sandbox::read_module_description(*wasm).record_format < abi::kOldestRollbackFormat) {
+    return send_error(*exchange, {ErrorCode::kFailedPrecondition, std::string(abi::kNoRollbackMessage)});
+  }
   auto command = make_operation(pb::Command::ACTIVATE_MODULE, {{"type", "upgrade.finalize"}, {"rollback", true}}, 0);
   command.set_is_rollback(true);
   command.set_body(std::string(wasm.value_or("")));

@@ -1,7 +1,6 @@
 // The controller's commands. Each names the boot that it concerns, so a delayed or repeated one changes nothing.
 #include <algorithm>
 
-#include "base/rollback_markers.h"
 #include "map/flags.h"
 #include "module/capacity.h"
 #include "module/commands/daemon_state.h"
@@ -37,8 +36,6 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   }
   daemon.up = true;
   daemon.serves_by_peering = command.fields.get_number("serves_by_peering") != 0;
-  if (daemon.serves_by_peering && transaction.find_record(kUpgradedFromFormat2Key))
-    transaction.send_write(kNeedsRollbackKey, "1");
   daemon.down_reason = fb::DownReason::Unknown;
   daemon.down_reporters.clear();
   if (!daemon.instance_id.empty() && daemon.instance_id != command.fields.get_text("instance_id")) {

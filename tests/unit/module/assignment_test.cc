@@ -78,12 +78,5 @@ TEST_F(AssignmentTest, IsRefusedWhileAnUpDaemonWouldIgnoreIt) {
   EXPECT_EQ(list_admitted_instances(), "ab7");
 }
 
-TEST_F(AssignmentTest, BlocksARollbackToTheFirstFormat) {
-  ASSERT_EQ(assign_client(R"(["a"])"), "applied");
-  EXPECT_THAT(map.migrate_records({3, 1}).error().message, testing::HasSubstr("client.unassign"));
-  ASSERT_EQ(apply_text(R"({"type": "client.unassign", "name": "vm-0"})"), "applied");
-  EXPECT_TRUE(map.migrate_records({3, 1}));
-}
-
 }  // namespace
 }  // namespace clustermap::module_support

@@ -6,7 +6,6 @@ namespace clustermap::module_support {
 namespace {
 
 using AttributeTest = ModuleTest;
-using testing::HasSubstr;
 
 json make_attribute(std::string_view scope, std::string_view key = "a", const json& value = "b") {
   return {{"type", "attribute.set"}, {"scope", scope}, {"key", key}, {"value", value}};
@@ -77,13 +76,6 @@ TEST_F(AttributeTest, SurvivesARenameAndIsDeletedWithItsScope) {
   EXPECT_EQ(list_scopes(), R"(["cluster"])");
   other_map.apply_valid_command(R"({"type": "daemon.remove", "id": 11, "force": true})"_json);
   EXPECT_EQ(other_map.run_query("/v1/attributes")["items"].size(), 1);
-}
-
-TEST_F(AttributeTest, BlocksARollbackToTheFirstFormat) {
-  map.apply_valid_command(make_attribute("cluster"));
-  EXPECT_THAT(map.migrate_records({3, 1}).error().message, HasSubstr("attribute.remove"));
-  ASSERT_EQ(apply_text(R"({"type": "attribute.remove", "scope": "cluster", "key": "a"})"), "applied");
-  EXPECT_TRUE(map.migrate_records({3, 1}));
 }
 
 }  // namespace

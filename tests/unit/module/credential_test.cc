@@ -128,7 +128,6 @@ TEST_F(CredentialTest, EnrollerOnlyAddsAgents) {
   addition["public_key"] = make_public_key(2);
   EXPECT_EQ(apply_json(addition, "enroller"), "forbidden host");
   EXPECT_EQ(apply_json(addition), "applied");
-  EXPECT_FALSE(map.migrate_records({3, 2}));
 }
 
 TEST_F(CredentialTest, AnAgentNeedsSessionProofsWhileItHasTheKeyThatAnEnrollerAdded) {

@@ -4,7 +4,6 @@
 namespace clustermap::module_support {
 namespace {
 
-using testing::HasSubstr;
 using RackTest = ModuleTest;
 
 json make_agent(std::string_view host, std::string_view rack) {
@@ -23,18 +22,14 @@ TEST_F(RackTest, AHostWithDaemonsIsInTheirRack) {
   EXPECT_EQ(clustermap::map::find_host_rack(map.records, "unknown"), "");
 }
 
-TEST_F(RackTest, TheRelayOfARackHasNoAddressForRelease02AndBlocksARollback) {
+TEST_F(RackTest, TheRelayOfARackHasNoAddressForRelease02) {
   ASSERT_EQ(apply_text(R"({"type": "relay.add", "name": "a", "address": "relay:1", "rack": "other"})"), "applied");
   ASSERT_EQ(apply_json(make_agent("hypervisor", "other")), "applied");
   EXPECT_EQ(list_field("/v1/relays", "address").front(), "relay:1");
   EXPECT_EQ(clustermap::map::find_relay(map.records, "a")->address()->size(), 0);
-  EXPECT_THAT(map.migrate_records({3, 2}).error().message, HasSubstr("relay a"));
 
   ASSERT_EQ(apply_text(R"({"type": "relay.add", "name": "a", "address": "relay:1", "rack": ""})"), "applied");
-  const Result<RecordSet> records = map.migrate_records({3, 2});
-  ASSERT_TRUE(records);
-  EXPECT_EQ(clustermap::map::find_relay(*records, "a")->address()->str(), "relay:1");
-  EXPECT_EQ(clustermap::map::find_host_rack(*records, "hypervisor"), "");
+  EXPECT_EQ(clustermap::map::find_relay(map.records, "a")->address()->str(), "relay:1");
 }
 
 }  // namespace

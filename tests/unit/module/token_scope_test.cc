@@ -139,7 +139,8 @@ TEST_F(TokenScopeTest, AFinalizationReservesTheFencesThatMayHaveChangedTheirOwne
     ASSERT_EQ(revoke_client("other", name), "applied");
   }
   const std::string pools(*map.records.find_record("s/fence-pools/granted"));
-  map.records = *map.migrate_records({4, 3});
+  // As a rollback from release 0.5 to 0.4 has done.
+  map.records.put_record("s/fence-scope-index", std::to_string(map.command_index));
   ASSERT_EQ(create_token("third"), "applied");
   ASSERT_EQ(grant_client("third", "granted"), "applied");
   ASSERT_EQ(revoke_client("third", "granted"), "applied");
@@ -150,7 +151,7 @@ TEST_F(TokenScopeTest, AFinalizationReservesTheFencesThatMayHaveChangedTheirOwne
     map.records.put_record("s/fence-owner/" + name, "other");
     map.records.put_record("s/fence-pools/" + name, pools);
   }
-  map.records = *map.migrate_records({3, 4});
+  map.records = *map.migrate_records({3, 5});
   for (const char* name : {"granted", "replaced"}) {
     EXPECT_FALSE(map.records.find_record(std::string("s/fence-pools/") + name));
     EXPECT_EQ(fence_client("other", name, "blocklist.remove"), "forbidden client");
@@ -231,9 +232,8 @@ TEST_F(TokenScopeTest, ATokenExpiresAtApplyAndCannotReplaceTheLastAdmin) {
   EXPECT_EQ(grant_client("temporary", "vm-a"), "forbidden");
 }
 
-TEST_F(TokenScopeTest, ARestrictedTokenBlocksTheRollbackToAModuleThatWouldIgnoreIt) {
-  ASSERT_EQ(create_token("tenant", {{"client_prefix", "t1-"}}), "applied");
-  EXPECT_THAT(map.migrate_records({3, 1}).error().message, testing::HasSubstr("scope of token tenant"));
+TEST_F(TokenScopeTest, NoMigrationLeadsBackToRelease05) {
+  EXPECT_THAT(map.migrate_records({5, 4}).error().message, testing::HasSubstr("release 0.5"));
 }
 
 }  // namespace

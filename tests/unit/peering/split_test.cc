@@ -110,28 +110,6 @@ TEST_F(SplitTest, OverrideOfAParentMovesItsChildren) {
   EXPECT_EQ(map.run_query("/v1/placement?pool=volumes&pg=128")["daemons"], json({0, 4, 8}));
 }
 
-TEST_F(SplitTest, RollbackWaitsForTheEndOfSplitsAndActingSets) {
-  run_controller(request_acting_set(0, DaemonList{4, 8}));
-  EXPECT_THAT(map.migrate_records({3, 1}).error().message, testing::HasSubstr("acting sets"));
-  run_controller(request_acting_set(0, std::nullopt));
-  apply_operator_command(make_pool_update({{"pg_count", 128}}));
-  EXPECT_THAT(map.migrate_records({3, 1}).error().message, testing::HasSubstr("split of pool volumes"));
-  apply_operator_command(make_pool_update({{"placement_pg_count", 128}}));
-  EXPECT_FALSE(map.migrate_records({3, 1})->find_record(map::make_acting_group_key(kVolumes, kPg)));
-}
-
-TEST_F(SplitTest, RollbackWaitsUntilNoDaemonServesByPeering) {
-  map = make_small_map();
-  json boot = make_daemon_boot(3, 1);
-  boot["serves_by_peering"] = true;
-  map.apply_valid_command(boot, kControllerPrincipal);
-  EXPECT_THAT(map.migrate_records({3, 2}).error().message, testing::HasSubstr("daemon 3 serves by peering"));
-  apply_operator_command({{"type", "daemon.mark_down"}, {"id", 3}, {"force", true}});
-  EXPECT_FALSE(map.migrate_records({3, 2}));
-  apply_operator_command({{"type", "daemon.mark_lost"}, {"id", 3}, {"force", true}});
-  EXPECT_TRUE(map.migrate_records({3, 2}));
-}
-
 TEST_F(SplitTest, DaemonOfTheFirstReleasePermitsOnlyAnImmediateSplit) {
   map = make_small_map();
   json boot = make_daemon_boot(3, 1);
