@@ -1,6 +1,6 @@
 # A cache that lost its unsynced writes without a reboot went backwards
 
-Status: fixed, except for a container whose disk fails altogether. Found by the fault run of 0.3, which changed its fault instead of the product.
+Status: fixed. [A proof of the mark](high-water-mark-needs-a-proof.md) closed what remained. Found by the fault run of 0.3, which changed its fault instead of the product.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A killed library's successor had no cached map without the mark's copy
 
-Status: current. A regression against release 0.4, found by a model testing the client library.
+Status: replaced by [a proof of the mark](high-water-mark-needs-a-proof.md). A regression against release 0.4, found by a model testing the client library.
 
 ## Symptom
 

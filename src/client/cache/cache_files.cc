@@ -33,6 +33,7 @@ size_t read_frames(const Path& path, const std::function<bool(std::string_view)>
 
 std::set<Path> list_files(const Path& directory, std::string_view prefix) {
   std::set<Path> paths;
+  if (!std::filesystem::exists(directory)) return paths;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (entry.path().filename().native().starts_with(prefix)) paths.insert(entry.path());
   }

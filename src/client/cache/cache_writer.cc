@@ -35,8 +35,7 @@ bool is_stalled(TimePoint start_time) { return start_time <= TimePoint::clock::n
 
 CacheWriter::CacheWriter(const std::filesystem::path& directory)
     : directory_(std::filesystem::absolute(directory)),
-      cache_(directory, os::read_boot_id(), /*compaction_ratio=*/1,
-             MarkCopyOptions{.is_authoritative = is_shared_memory_persistent()}),
+      cache_(directory, os::read_boot_id(), /*compaction_ratio=*/1, MarkCopyOptions{}),
       wait_budget_(kMaxWaitFraction, Seconds(kStallDuration).count()) {
   try_start_thread();
 }
@@ -76,36 +75,20 @@ void CacheWriter::store_first_index_mark(bool is_set) {
   wait_for_writes();
 }
 
-bool CacheWriter::try_update_mark(const auto& try_update) {
-  {
-    const WriteScope scope(mark_start_time_);
-    if (!try_update()) return false;
-    queue_write([] {});  // Each batch flushes the mark.
-  }
-  wait_for_writes();
-  if (cache_.try_invalidate_outdated_mark()) queue_write([] {});
-  return true;
-}
-
 bool CacheWriter::try_raise_mark(EpochNumber epoch, bool is_stale) {
   // After a crash, a cached map below the mark is withheld.
   wait_for_writes();
-  return try_update_mark([&] { return cache_.try_raise_mark(epoch, is_stale); });
+  return cache_.try_raise_mark(epoch, is_stale);
 }
 
 bool CacheWriter::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed) {
-  return try_update_mark([&] { return cache_.try_defer_mark_to_agent(epoch, is_stale, was_confirmed); });
+  return cache_.try_defer_mark_to_agent(epoch, is_stale, was_confirmed);
 }
 
 std::string CacheWriter::get_error() const {
   if (is_stalled(batch_start_time_)) return fmt::format("a write to {} is blocked", directory_.string());
   const std::lock_guard lock(mutex_);
   return error_;
-}
-
-std::string CacheWriter::describe_stall() const {
-  if (!is_stalled(mark_start_time_)) return "";
-  return fmt::format("a write to {} is blocked, and no epoch arrives until it ends", directory_.string());
 }
 
 void CacheWriter::queue_write(const std::function<void()>& update_batch) {

@@ -24,14 +24,11 @@ class CacheWriter {
   void store_permitted_sections(SectionMask sections);
   void store_revocations(const pb::Revocations& revocations);
   void store_first_index_mark(bool is_set);
-  // These two have no timeout for the first update of the mark.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
 
   // Also reports a write that has blocked for over a second.
   std::string get_error() const;
-  // Thread-safe. Empty unless an update of the mark has blocked its caller for over a second.
-  std::string describe_stall() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -43,7 +40,6 @@ class CacheWriter {
     std::optional<bool> has_first_index_mark;
   };
 
-  bool try_update_mark(const auto& try_update);
   void queue_write(const std::function<void()>& update_batch);
   void wait_for_writes();
   void run_writer(const std::stop_token& stop_token);
@@ -57,7 +53,6 @@ class CacheWriter {
   std::mutex file_mutex_;               // Guards `current_batch_` and `cache_`, except for its mark.
   TokenBucket wait_budget_;             // In seconds.
   std::atomic<Clock::time_point> batch_start_time_ = Clock::time_point::max();
-  std::atomic<Clock::time_point> mark_start_time_ = Clock::time_point::max();
 
   mutable std::mutex mutex_;  // Guards the remaining members, and is not held during I/O.
   std::condition_variable_any condition_;

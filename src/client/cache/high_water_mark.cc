@@ -5,37 +5,31 @@
 #include <unistd.h>
 
 #include <cstddef>
+#include <cstring>
 #include <random>
 #include <system_error>
 
 #include "clustermap/error.h"
 #include "os/file_size_limit.h"
-#include "os/signal_blocker.h"
 
 namespace clustermap::client {
 namespace {
 
-// Replaces the boot id in a record that was synced after its last update.
-constexpr Digest kCleanShutdown{};
-// Replaces it in a record whose epoch is only a lower bound.
-constexpr Digest kDeferredToAgent{'a'};
-constexpr auto kSyncPause = std::chrono::seconds(10);
-// A running thread has entered its system call after this time.
-constexpr auto kTruncationTimeout = std::chrono::milliseconds(20);
-constexpr auto kTruncationPollInterval = std::chrono::microseconds(200);
-
-enum class TruncationProgress : uint8_t { kPending, kStarted, kFinished };
+// The values of Record::state. Any other is the hash of a boot id, and stands for an exact mark of a running process.
+constexpr Digest kClosedExactState{};
+constexpr Digest kDeferredState{'a'};
+constexpr Digest kLowerBoundState{'l'};
 
 struct Record {
   EpochNumber epoch = 0;
-  Digest boot_id_hash{};
+  Digest state{};
   Digest checksum{};
 };
 
-// Releases up to 0.4 read and write only `record`.
-struct MarkContents {
+// The files of releases up to 0.4 end after `record`.
+struct FileContents {
   Record record;
-  uint64_t copy_id = 0;  // Nonzero if later updates were not synced.
+  uint64_t copy_id = 0;  // 0 in a closed file.
   Digest writer_boot_id_hash{};
 };
 
@@ -48,18 +42,26 @@ Digest compute_checksum(const Record& record) {
   return compute_sha256({std::string_view(reinterpret_cast<const char*>(&record), offsetof(Record, checksum))});
 }
 
-MarkContents decode_contents(const std::string& bytes) {
-  MarkContents contents;
+FileContents decode_contents(const std::string& bytes) {
+  FileContents contents;
   bytes.copy(reinterpret_cast<char*>(&contents), sizeof(contents));
   return contents;
 }
 
 bool is_valid(const Record& record) { return record.checksum == compute_checksum(record); }
 
-Record make_record(EpochNumber epoch, const Digest& boot_id_hash) {
-  Record record{.epoch = epoch, .boot_id_hash = boot_id_hash};
+// `exact_state` is the state that stands for an exact mark.
+Record encode_mark(Mark mark, const Digest& exact_state) {
+  Record record{.epoch = mark.epoch, .state = exact_state};
+  if (mark.kind == Mark::Kind::kDeferredToAgent) record.state = kDeferredState;
+  if (mark.kind == Mark::Kind::kLowerBound) record.state = kLowerBoundState;
   record.checksum = compute_checksum(record);
   return record;
+}
+
+Mark decode_mark(const Record& record, const Digest& exact_state) {
+  if (record.state == exact_state) return {record.epoch, Mark::Kind::kExact};
+  return {record.epoch, record.state == kDeferredState ? Mark::Kind::kDeferredToAgent : Mark::Kind::kLowerBound};
 }
 
 uint64_t generate_copy_id() {
@@ -67,10 +69,8 @@ uint64_t generate_copy_id() {
   return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
-// A file system that was mounted again has lost the unsynced updates of `record`, which `copy` still has.
-Record select_latest_record(const Record& record, const Record& copy) {
-  const bool is_later = copy.boot_id_hash == kDeferredToAgent ? copy.epoch >= record.epoch : copy.epoch > record.epoch;
-  return is_later ? copy : record;
+bool is_disk_full(const std::system_error& error) {
+  return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
 }
 
 }  // namespace
@@ -83,146 +83,106 @@ EpochNumber read_high_water_mark(const std::filesystem::path& path) {
 
 HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view boot_id,
                              const std::optional<MarkCopyOptions>& copy_options)
-    : is_new_(!std::filesystem::exists(path)),
-      file_(path, O_WRONLY | O_CREAT, 0600),
-      is_copy_authoritative_(copy_options && copy_options->is_authoritative),
-      copy_id_(generate_copy_id()),
-      boot_id_hash_(compute_sha256({boot_id})) {
-  const int lock_result = flock(file_.get_descriptor(), LOCK_EX | LOCK_NB);
-  if (lock_result != 0 && errno == EWOULDBLOCK) {
-    throw ClientError("cache_locked", "another client uses cache_directory " + path.parent_path().string());
-  }
-  file_.check_result(lock_result, "cannot lock ");
-  if (copy_options) {
-    copy_.emplace(path, *copy_options);
-    flag_.emplace(path);
-  }
-  const std::string contents = os::read_file(path);
-  load_record(contents);
+    : path_(path), boot_id_hash_(compute_sha256({boot_id})), copy_id_(generate_copy_id()) {
+  const bool is_new = !std::filesystem::exists(path);
   try {
-    if (!is_new_ || !contents.empty()) return;
-    set_epoch(0);
-    os::sync_parent_directory(path);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next update reports it.
+    open_file();
+  } catch (const std::system_error& error) {
+    if (!is_new || !is_disk_full(error)) throw;
+  }
+  if (copy_options) copy_.emplace(path, *copy_options);
+  if (!is_new) load_mark(os::read_file(path));
+  set_mark(mark_);
+  if (is_new) {
+    flush_update();
+  } else {
+    take_over_file();
   }
 }
 
 HighWaterMark::~HighWaterMark() {
-  if (!epoch_ && !deferred_epoch_) return;
   try {
-    if (truncation_thread_.joinable()) truncation_thread_.join();
-    write_record(epoch_ ? Update{*epoch_, kCleanShutdown} : Update{*deferred_epoch_, kDeferredToAgent});
-    file_.sync_to_disk();
-    if (flag_) flag_->set_value(MarkFlag::Value::kCurrent);
+    if (file_) {
+      write_file(mark_, 0);
+      file_->sync_to_disk();
+    }
     if (copy_) copy_->remove_file();
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next start treats this as a crash.
   }
 }
 
-void HighWaterMark::load_record(const std::string& contents) {
-  auto [record, copy_id, writer_boot_id_hash] = decode_contents(contents);
-  if (!is_valid(record)) return;
+void HighWaterMark::open_file() try {
+  const bool is_new = !std::filesystem::exists(path_);
+  std::filesystem::create_directories(path_.parent_path());
+  file_.emplace(path_, O_WRONLY | O_CREAT, 0600);
+  close_on_fork_.emplace(file_->get_descriptor());
+  const int lock_result = flock(file_->get_descriptor(), LOCK_EX | LOCK_NB);
+  if (lock_result != 0 && errno == EWOULDBLOCK) {
+    throw ClientError("cache_locked", "another client uses cache_directory " + path_.parent_path().string());
+  }
+  file_->check_result(lock_result, "cannot lock ");
+  if (is_new) os::sync_parent_directory(path_);
+} catch (...) {
+  close_on_fork_.reset();
+  file_.reset();
+  throw;
+}
+
+void HighWaterMark::load_mark(const std::string& contents) {
+  mark_ = {};
+  const FileContents file = decode_contents(contents);
+  if (!is_valid(file.record)) return;
   CopyContents copy;
   const bool has_copy =
       copy_ && copy_->try_read_contents(as_writable_bytes(std::span(&copy, 1))) && is_valid(copy.record);
-  has_copy_id_ = has_copy && copy.copy_id == copy_id;
-  if (has_copy_id_) copy_id_ = copy_id;
-  // A deferral outlasts a reboot: an agent that was confirmed after it has every epoch from before it.
-  if (!has_copy_id_ && flag_ && record.boot_id_hash != kCleanShutdown && writer_boot_id_hash == boot_id_hash_) {
-    if (flag_->get_value() == MarkFlag::Value::kOutdated) return;
-    const bool is_unsynced = copy_id != 0;
-    // fsync() reports a failed writeback, after which the page cache may have dropped an update.
-    if (is_unsynced && (flag_->get_value() != MarkFlag::Value::kCurrent || fsync(file_.get_descriptor()) != 0)) return;
+  if (has_copy && copy.copy_id == file.copy_id) {
+    copy_id_ = copy.copy_id;
+    mark_ = decode_mark(copy.record, boot_id_hash_);
+    return;
   }
-  if (has_copy) record = select_latest_record(record, copy.record);
-  if (record.boot_id_hash == kCleanShutdown || record.boot_id_hash == boot_id_hash_) epoch_ = record.epoch;
-  if (record.boot_id_hash == kDeferredToAgent) deferred_epoch_ = record.epoch;
+  mark_ = decode_mark(file.record, kClosedExactState);
+  // A deferral outlasts a reboot, because the agent must then have been confirmed after the writer's end.
+  const bool is_unproven = file.copy_id != 0 && file.writer_boot_id_hash == boot_id_hash_;
+  if (is_unproven) mark_.kind = Mark::Kind::kLowerBound;
+  // A process of release 0.5 delivered epochs even if it could not change a closed file.
+  if (has_copy && copy.record.epoch > mark_.epoch) mark_ = {copy.record.epoch, Mark::Kind::kLowerBound};
 }
 
-void HighWaterMark::set_epoch(EpochNumber epoch) {
-  epoch_ = epoch;
-  update_record(epoch, boot_id_hash_);
+// The previous process's record must not prove anything once the application sees a later epoch.
+void HighWaterMark::take_over_file() {
+  // Release 0.5 trusts an open file on the evidence of this one.
+  unlink((path_.string() + ".flag").c_str());
+  flush_update();
+  const int descriptor = file_->get_descriptor();
+  if (error_.empty() && fdatasync(descriptor) == 0) return;
+  unwritten_mark_ = mark_;
+  if (ftruncate(descriptor, 0) == 0 && fdatasync(descriptor) == 0) return;
+  throw ClientError("io_error", "cannot write or truncate " + path_.string() + ": " + std::strerror(errno));
 }
 
-void HighWaterMark::defer_to_agent(EpochNumber epoch) {
-  epoch_.reset();
-  deferred_epoch_ = epoch;
-  update_record(epoch, kDeferredToAgent);
-}
-
-void HighWaterMark::update_record(EpochNumber epoch, const Digest& boot_id_hash) {
-  const CopyContents copy{make_record(epoch, boot_id_hash), copy_id_};
-  const bool is_copied = copy_ && copy_->try_write_contents(as_bytes(std::span(&copy, 1)));
-  // The file must not refer to a copy that lacks an update.
-  const bool is_copy_outdated = std::exchange(has_copy_id_, is_copied) && !is_copied;
-  if (is_copy_outdated) copy_id_ = generate_copy_id();
-  const bool omits_syncs = (is_copied && is_copy_authoritative_) || std::chrono::steady_clock::now() < next_sync_time_;
-  {
-    const std::lock_guard lock(mutex_);
-    unwritten_update_ = {epoch, boot_id_hash, omits_syncs ? copy_id_ : 0};
-  }
-  if (!copy_ || !is_dirty_ || is_copy_outdated) flush_update();
+void HighWaterMark::set_mark(Mark mark) {
+  mark_ = mark;
+  const CopyContents copy{encode_mark(mark, boot_id_hash_), copy_id_};
+  if (copy_) copy_->replace_contents(as_bytes(std::span(&copy, 1)));
+  const std::lock_guard lock(mutex_);
+  unwritten_mark_ = mark;
 }
 
 void HighWaterMark::flush_update() {
-  const std::lock_guard file_lock(file_mutex_);
   std::unique_lock lock(mutex_);
-  const std::optional<Update> update = unwritten_update_;
-  if (!update) return;
-  std::jthread truncation_thread = std::move(truncation_thread_);
+  const std::optional<Mark> mark = unwritten_mark_;
+  if (!mark) return;
   lock.unlock();
-  if (truncation_thread.joinable()) truncation_thread.join();
   std::string error;
   try {
-    write_record(*update);
-    if (!is_dirty_ || (copy_ && (update->copy_id == 0 || update->copy_id != synced_copy_id_))) {
-      synced_copy_id_ = 0;
-      file_.sync_to_disk();
-      synced_copy_id_ = update->copy_id;
-      is_dirty_ = true;
-    }
-  } catch (const std::system_error& exception) {
-    // The previous record must not remain valid.
-    const bool is_invalidated = try_truncate_file();
-    error = std::string(exception.what()) + (is_invalidated ? "" : "; cannot invalidate it either");
+    if (!file_) open_file();
+    write_file(*mark, copy_id_);
+  } catch (const std::runtime_error& exception) {
+    error = exception.what();
   }
   lock.lock();
-  if (error.empty() && unwritten_update_ == update && !truncation_thread_.joinable()) {
-    unwritten_update_.reset();
-    if (flag_) flag_->set_value(MarkFlag::Value::kCurrent);
-  }
+  if (error.empty() && unwritten_mark_ == mark) unwritten_mark_.reset();
   error_ = std::move(error);
-}
-
-// The truncation is for a process that does not see the flag, such as one of release 0.4. Unlike a blocked write, it is
-// completed even after SIGKILL, and before the file's lock is released.
-bool HighWaterMark::try_invalidate_outdated_file() try {
-  std::unique_lock lock(mutex_);
-  if (!flag_ || !unwritten_update_ || truncation_thread_.joinable()) return false;
-  flag_->set_value(MarkFlag::Value::kOutdated);
-  next_sync_time_ = std::chrono::steady_clock::now() + kSyncPause;
-  const auto progress = std::make_shared<std::atomic<TruncationProgress>>();
-  const os::SignalBlocker blocker;
-  truncation_thread_ = std::jthread([this, progress] {
-    *progress = TruncationProgress::kStarted;
-    try_truncate_file();
-    *progress = TruncationProgress::kFinished;
-  });
-  lock.unlock();
-  for (std::chrono::microseconds duration{};
-       *progress != TruncationProgress::kFinished && duration < kTruncationTimeout;) {
-    if (*progress == TruncationProgress::kStarted) duration += kTruncationPollInterval;
-    std::this_thread::sleep_for(kTruncationPollInterval);
-  }
-  return true;
-} catch (const std::system_error&) {
-  flush_update();
-  return false;
-}
-
-bool HighWaterMark::try_truncate_file() const {
-  const bool can_truncate = !os::exceeds_file_size_limit(1) || lseek(file_.get_descriptor(), 0, SEEK_END) > 0;
-  return can_truncate && ftruncate(file_.get_descriptor(), 1) == 0;
 }
 
 std::string HighWaterMark::get_error() const {
@@ -230,9 +190,10 @@ std::string HighWaterMark::get_error() const {
   return error_;
 }
 
-void HighWaterMark::write_record(const Update& update) const {
-  const MarkContents contents{make_record(update.epoch, update.boot_id_hash), update.copy_id, boot_id_hash_};
-  file_.check_result(os::write_within_limit(file_.get_descriptor(), &contents, sizeof(contents), 0), "cannot write ");
+void HighWaterMark::write_file(Mark mark, uint64_t copy_id) const {
+  const FileContents contents{encode_mark(mark, copy_id == 0 ? kClosedExactState : boot_id_hash_), copy_id,
+                              boot_id_hash_};
+  file_->check_result(os::write_within_limit(file_->get_descriptor(), &contents, sizeof(contents), 0), "cannot write ");
 }
 
 }  // namespace clustermap::client

@@ -1,84 +1,75 @@
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <optional>
-#include <thread>
 
 #include "base/ids.h"
 #include "client/cache/mark_copy.h"
-#include "client/cache/mark_flag.h"
 #include "os/close_on_fork.h"
 #include "os/files.h"
 #include "records/sha256.h"
 
 namespace clustermap::client {
 
+// What is known about the highest epoch that the processes of one cache have shown to the application.
+struct Mark {
+  enum class Kind : uint8_t {
+    kExact,            // The application has seen no later epoch.
+    kDeferredToAgent,  // Every later epoch that it has seen came from the host's agent.
+    kLowerBound,       // It may have seen any later epoch.
+  };
+
+  EpochNumber epoch = 0;
+  Kind kind = Kind::kLowerBound;
+
+  bool operator==(const Mark&) const = default;
+};
+
 // Returns a lower bound of the mark in `path`, without locking it; 0 if the file is absent or corrupt.
 EpochNumber read_high_water_mark(const std::filesystem::path& path);
 
-// A file with the highest epoch that the application may have seen. Until its destruction it names the kernel's boot
-// id, and is valid only while that kernel runs. Only the first update is always synced. With a copy in shared memory,
-// flush_update() writes the later ones, and either syncs each or marks the file as unsynced. A later process trusts
-// such a file only with that copy, or if its MarkFlag shows that it has lost no update.
+// Keeps a Mark for the next process. Epochs never wait for the disk, so the file of a running process proves nothing
+// but a lower bound. The next process therefore accepts only two proofs:
+//
+// 1. The file is closed: the destructor wrote it after the last update. Each constructor durably undoes that.
+// 2. The file names a copy in shared memory, and that copy exists. It gets every update before the application does.
 class HighWaterMark {
  public:
-  // Creates and locks `path`. Throws ClientError `cache_locked` if it is already locked, or std::system_error.
+  // Creates `path` and its directory, and locks it. If the disk is full, flush_update() does so later. Without
+  // `copy_options` there is no copy. Throws ClientError `cache_locked` if `path` is locked, ClientError `io_error` if
+  // the disk refuses every change to the previous process's file, or std::system_error.
   HighWaterMark(const std::filesystem::path& path, std::string_view boot_id,
                 const std::optional<MarkCopyOptions>& copy_options);
   ~HighWaterMark();
 
-  // 0 if the file is new. nullopt if it is empty or corrupt, or may have lost updates.
-  std::optional<EpochNumber> get_epoch() const { return epoch_; }
-  // As get_epoch(), but also if the application has since seen later epochs, all of them from the host's agent.
-  std::optional<EpochNumber> get_epoch_before_agent() const { return epoch_ ? epoch_ : deferred_epoch_; }
-  void set_epoch(EpochNumber epoch);
-  // From now on the application sees the epochs of an agent, whose own mark covers them, until set_epoch().
-  void defer_to_agent(EpochNumber epoch);
+  // Exactly 0 if the file is new.
+  Mark get_mark() const { return mark_; }
+  // Call it before the application sees the epoch. It does not access the disk.
+  void set_mark(Mark mark);
 
-  // Writes the last update to the file, unless it has that. Thread-safe.
+  // Writes the last update to the file, unless it has that. It may run concurrently with the other functions.
   void flush_update();
-  // Call it before the application sees an epoch. If the file lacks the last update, this keeps later processes from
-  // trusting it until flush_update(), and does not wait for a blocked disk.
-  // Returns false if there was nothing to do.
-  bool try_invalidate_outdated_file();
   // The error of the last write to the file, or an empty string. Thread-safe.
   std::string get_error() const;
 
  private:
-  struct Update {
-    EpochNumber epoch;
-    Digest boot_id_hash;
-    uint64_t copy_id = 0;  // Nonzero if the next updates are not synced.
+  void open_file();
+  void load_mark(const std::string& contents);
+  void take_over_file();
+  // The file names the copy `copy_id`, or is closed if that is 0.
+  void write_file(Mark mark, uint64_t copy_id) const;
 
-    bool operator==(const Update&) const = default;
-  };
-
-  void load_record(const std::string& contents);
-  void update_record(EpochNumber epoch, const Digest& boot_id_hash);
-  void write_record(const Update& update) const;
-  bool try_truncate_file() const;
-
-  bool is_new_;
-  os::File file_;
-  os::CloseOnFork close_on_fork_{file_.get_descriptor()};  // A child would keep the lock after the parent's exit.
+  const std::filesystem::path path_;
+  const Digest boot_id_hash_;
+  std::optional<os::File> file_;                  // Empty while the disk is too full to create it.
+  std::optional<os::CloseOnFork> close_on_fork_;  // A child would keep the lock after the parent's exit.
   std::optional<MarkCopy> copy_;
-  bool is_copy_authoritative_;
-  bool has_copy_id_ = false;  // `copy_` contains `copy_id_`.
-  uint64_t copy_id_;          // Random. It distinguishes `copy_` from one in the shared memory of another container.
-  Digest boot_id_hash_;
-  std::optional<EpochNumber> epoch_;
-  std::optional<EpochNumber> deferred_epoch_;
-  std::chrono::steady_clock::time_point next_sync_time_;  // After a disk was too slow for a sync of each update.
-  std::atomic<bool> is_dirty_ = false;                    // An update has been synced.
+  uint64_t copy_id_;  // Random. It distinguishes `copy_` from one in the shared memory of another container.
+  Mark mark_{.kind = Mark::Kind::kExact};
 
-  std::mutex file_mutex_;
-  uint64_t synced_copy_id_ = 0;   // Guarded by `file_mutex_`.
-  mutable std::mutex mutex_;      // Guards the remaining members, and is not held during I/O.
-  std::optional<MarkFlag> flag_;  // Exactly with `copy_`.
-  std::optional<Update> unwritten_update_;
+  mutable std::mutex mutex_;  // Guards the remaining members, and is not held during I/O.
+  std::optional<Mark> unwritten_mark_;
   std::string error_;
-  std::jthread truncation_thread_;  // Joinable from an invalidation until the next write.
 };
 
 }  // namespace clustermap::client

@@ -30,11 +30,6 @@ constexpr size_t kMaxBatchBytes = 16 << 20;
 constexpr size_t kMinCompactionBytes = 1 << 20;
 constexpr auto kRetryInterval = std::chrono::seconds(5);
 
-Path create_mark_path(const Path& directory) {
-  std::filesystem::create_directories(directory);
-  return directory / kMarkName;
-}
-
 // Encodes one chunk at a time, because all subscribers of a host do this at once when their agent fails.
 size_t write_snapshot(const Path& path, const VerifiedEpoch& epoch, const std::set<Path>& obsolete_paths) {
   size_t byte_count = 0;
@@ -80,10 +75,9 @@ MapCache::MapCache(const Path& directory, std::string_view boot_id, double compa
     : directory_(std::filesystem::absolute(directory)),
       indexing_mark_path_(directory_ / kIndexingMarkName),
       compaction_ratio_(compaction_ratio),
-      mark_(create_mark_path(directory_), boot_id, copy_options),
-      minimum_epoch_(mark_.get_epoch()) {
+      mark_(directory_ / kMarkName, boot_id, copy_options) {
   // A new mark beside a snapshot replaces one that was deleted.
-  if (minimum_epoch_ == EpochNumber{0} && std::filesystem::exists(directory_ / kSnapshotName)) minimum_epoch_.reset();
+  if (get_mark().epoch == 0 && std::filesystem::exists(directory_ / kSnapshotName)) mark_.set_mark({});
   for (const Path& path : list_files(directory_, kPartialSnapshotPrefix)) std::filesystem::remove(path);
 }
 
@@ -236,19 +230,18 @@ void MapCache::write_epochs(EpochNumber first_epoch, std::string_view delta_fram
 }
 
 bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale) {
-  if (minimum_epoch_ ? epoch < *minimum_epoch_ : is_stale) return false;
-  minimum_epoch_ = epoch;
-  mark_.set_epoch(epoch);
+  const Mark mark = get_mark();
+  if (epoch < mark.epoch || (is_stale && mark.kind != Mark::Kind::kExact)) return false;
+  mark_.set_mark({epoch, Mark::Kind::kExact});
   return true;
 }
 
 bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed) {
-  // An empty mark is unknown if the constructor has distrusted it.
-  const bool is_known = minimum_epoch_ || get_mark_lower_bound() > 0;
-  if (is_known ? epoch < get_mark_lower_bound() : is_stale) return false;
-  if (!minimum_epoch_ && !was_confirmed) return false;
-  minimum_epoch_.reset();
-  mark_.defer_to_agent(epoch);
+  const Mark mark = get_mark();
+  const bool is_covered =
+      mark.kind == Mark::Kind::kExact || (mark.kind == Mark::Kind::kDeferredToAgent && was_confirmed);
+  if (epoch < mark.epoch || (is_stale && !is_covered)) return false;
+  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent});
   return true;
 }
 

@@ -27,10 +27,9 @@ struct EpochBatch {
 // files.
 class MapCache {
  public:
-  // Creates and locks `directory`. `boot_id` identifies the running kernel.
-  // The snapshot is rewritten when the deltas are `compaction_ratio` times as large.
-  // Without `copy_options`, the mark has no copy.
-  // Throws ClientError `cache_locked`, or std::system_error.
+  // Creates and locks `directory`, or on a full disk does so as soon as there is space. `boot_id` identifies the
+  // running kernel. The snapshot is rewritten when the deltas are `compaction_ratio` times as large. Without
+  // `copy_options`, the mark has no copy. Throws as HighWaterMark does.
   MapCache(const std::filesystem::path& directory, std::string_view boot_id, double compaction_ratio = 1,
            const std::optional<MarkCopyOptions>& copy_options = std::nullopt);
   // Tries once more to write what an error has left unwritten.
@@ -71,13 +70,11 @@ class MapCache {
   // Raises the high-water mark to `epoch`, before the application sees it. Returns false if an earlier process saw a
   // higher epoch, or if that is unknown and `epoch` is stale.
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
-  // The same before the application follows an agent that holds `epoch`. The mark is then unknown until it is raised.
+  // The same before the application follows an agent that holds `epoch`. The mark is then deferred until it is raised.
   // An agent's cache lags what it has published, so after such a deferral only an agent that `was_confirmed` since its
   // own start is trusted.
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
-  bool try_invalidate_outdated_mark() { return mark_.try_invalidate_outdated_file(); }
-  bool is_mark_known() const { return minimum_epoch_.has_value(); }
-  EpochNumber get_mark_lower_bound() const { return mark_.get_epoch_before_agent().value_or(0); }
+  Mark get_mark() const { return mark_.get_mark(); }
 
   // The last I/O error, until writing is retried; otherwise empty.
   std::string get_error() const;
@@ -101,7 +98,6 @@ class MapCache {
   double compaction_ratio_;
   VerifiedEpochPtr unwritten_epoch_;  // The last that was stored, while an error or a pending snapshot may lose it.
   HighWaterMark mark_;
-  std::optional<EpochNumber> minimum_epoch_;
   std::optional<os::File> segment_;
   size_t delta_bytes_ = 0;
   size_t snapshot_bytes_ = 0;

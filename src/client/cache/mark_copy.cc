@@ -19,7 +19,6 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr std::string_view kCopyPrefix = "clustermap-mark-";
-constexpr ino_t kInitialIpcNamespaceInode = 0xEFFFFFFF;  // IPC_NS_INIT_INO of <linux/nsfs.h>.
 
 std::string make_copy_name(std::string_view mark_path) {
   const Digest digest = compute_sha256({mark_path});
@@ -36,14 +35,9 @@ UniqueDescriptor open_own_file(const Path& path, int flags) {
 
 }  // namespace
 
-bool is_shared_memory_persistent() {
-  struct stat status{};
-  return stat("/proc/self/ns/ipc", &status) == 0 && status.st_ino == kInitialIpcNamespaceInode;
-}
-
 MarkCopy::MarkCopy(const Path& mark_path, MarkCopyOptions options)
     : options_(std::move(options)),
-      mark_path_(std::filesystem::canonical(mark_path)),
+      mark_path_(std::filesystem::weakly_canonical(mark_path)),
       path_(options_.directory / make_copy_name(mark_path_)) {
   open_file(0);
 }
@@ -52,15 +46,16 @@ bool MarkCopy::try_read_contents(std::span<std::byte> contents) const {
   return pread(get_descriptor(), contents.data(), contents.size(), 0) == std::ssize(contents);
 }
 
-bool MarkCopy::try_write_contents(std::span<const std::byte> contents) {
+void MarkCopy::replace_contents(std::span<const std::byte> contents) {
   if (get_descriptor() < 0) {
     open_file(O_CREAT);
-    if (get_descriptor() < 0) return false;
+    if (get_descriptor() < 0) return;
     // Shows an operator which cache the file belongs to.
     std::ignore = os::write_within_limit(get_descriptor(), mark_path_.data(), mark_path_.size(), std::ssize(contents));
     evict_unused_copies();
   }
-  return os::write_within_limit(get_descriptor(), contents.data(), contents.size(), 0) == std::ssize(contents);
+  if (os::write_within_limit(get_descriptor(), contents.data(), contents.size(), 0) == std::ssize(contents)) return;
+  std::ignore = ftruncate(get_descriptor(), 0);
 }
 
 void MarkCopy::remove_file() const {

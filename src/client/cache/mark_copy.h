@@ -10,14 +10,9 @@ namespace clustermap::client {
 
 struct MarkCopyOptions {
   std::filesystem::path directory = "/dev/shm";
-  // If true, the copy is expected to outlast a crash, so the updates of the mark on disk are not synced.
-  bool is_authoritative = false;
   // The number of copies that crashed processes of one user may leave. Each takes a page.
   size_t max_unused_count = 1024;
 };
-
-// False in a container, whose /dev/shm may be deleted at each restart.
-bool is_shared_memory_persistent();
 
 // The file in shared memory that holds a copy of a high-water mark. I/O errors throw no exception.
 class MarkCopy {
@@ -26,8 +21,9 @@ class MarkCopy {
 
   // Returns false unless it has filled `contents`.
   bool try_read_contents(std::span<std::byte> contents) const;
-  // `contents` must always have the same size. Creating the file evicts the oldest unused copies above the limit.
-  bool try_write_contents(std::span<const std::byte> contents);
+  // `contents` must always have the same size. If the write fails, the file is emptied, so that it never holds outdated
+  // contents. Creating the file evicts the oldest unused copies above the limit.
+  void replace_contents(std::span<const std::byte> contents);
   void remove_file() const;
 
  private:

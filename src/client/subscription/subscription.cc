@@ -153,6 +153,7 @@ void Subscription::set_state(SourceState state) {
   if (state == SourceState::kAttached) return;
   reader_.reset();
   if (!is_following_store_) return;
+  is_mark_reliable_ = is_mark_reliable();
   source_.detach_reader();
   source_.set_confirmation_time(feed::kNeverConfirmed);
   if (cache_) cache_->try_raise_mark(get_map().get_epoch(), false);
@@ -245,9 +246,13 @@ void Subscription::change_peering_requests(const std::function<void(PeeringReque
   peering_timer_.start_at(net::Clock::now() + kPeeringGatherDelay, [this] { send_peering_requests(); });
 }
 
+EpochNumber Subscription::get_high_water_mark() const {
+  return std::max<EpochNumber>(get_map().get_epoch(), cache_ ? cache_->get_cache().get_mark().epoch : EpochNumber{});
+}
+
 AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
   const ClusterMap map = get_map();
-  const EpochNumber marked_epoch = cache_ ? cache_->get_cache().get_mark_lower_bound() : EpochNumber{};
+  const EpochNumber marked_epoch = get_high_water_mark();
   const EpochState& contents = map.get_state().contents;
   const RecordSet& records =
       contents.epoch == 0 || lacks_revocations(contents.sections) ? revoked_records_ : contents.records;
@@ -447,6 +452,7 @@ void Subscription::publish_state() {
   } else if (reader_ && attachment_->get_clock_offset() != clock_offset_) {
     attach_reader();
   }
+  is_mark_reliable_ = is_mark_reliable();
   if (notice_state_ != NoticeState::kUnused) {
     const bool was_repeating = std::exchange(notice_state_, get_notice_state()) == NoticeState::kRepeating;
     const bool was_up = std::exchange(daemon_state_, get_daemon_state()).phase == Phase::kUp;

@@ -64,8 +64,10 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void require_own_process() const;
 
   SubscriptionStatus get_status() const;
-  // Thread-safe. Empty unless process_events() is blocked in a write to the cache.
-  std::string describe_cache_stall() const { return cache_ ? cache_->describe_stall() : ""; }
+  // Whether no process of this subscriber has seen an epoch above get_high_water_mark(): the cache has proved its mark,
+  // or this process has held a map that was confirmed after its start.
+  bool is_mark_reliable() const { return is_mark_reliable_ || get_confirmation_time() >= start_time_; }
+  EpochNumber get_high_water_mark() const;
   // The agent's store, if attached. While its epoch stays the same, only process_events() can change the map.
   const std::optional<StoreReader>& get_store() const { return reader_; }
   void prefetch_map() const { source_.prefetch_map(); }
@@ -149,6 +151,9 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   net::Poller poller_;
   std::unique_ptr<CacheWriter> cache_;
   std::unique_ptr<FirstIndexGuard> index_guard_ = cache_ ? std::make_unique<FirstIndexGuard>(*cache_) : nullptr;
+  // An empty cache may have replaced an earlier one, so it proves nothing.
+  bool is_mark_reliable_ =
+      cache_ && cache_->get_cache().get_mark().kind == Mark::Kind::kExact && cache_->get_cache().get_mark().epoch > 0;
   MapSource source_;
   SourceState state_ = SourceState::kAttaching;
   EpochNumber announced_epoch_ = 0;

@@ -74,8 +74,6 @@ SubscriptionStatus SubscriptionThread::get_status() const {
   if (subscription_.is_forked()) return {{.error_code = get_name(ErrorCode::kForked), .error_message = kForkedMessage}};
   const std::lock_guard lock(mutex_);
   SubscriptionStatus status = status_;
-  if (std::string stall = subscription_.describe_cache_stall(); !stall.empty())
-    status.cache_error = status.error_message = stall;
   status.update_staleness(subscription_.is_stale());
   return status;
 }

@@ -26,7 +26,7 @@ DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const Clie
           poller, group_.get_descriptor(), [this] { return group_.process_events({}) > 0; },
           std::bind_front(&Owner::check_idleness, &owner)) {
   first_epoch_ = get_map().get_epoch();
-  if (cache_ != nullptr && !cache_->get_cache().is_mark_known()) session_.request_confirmation();
+  if (cache_ != nullptr && cache_->get_cache().get_mark().kind != Mark::Kind::kExact) session_.request_confirmation();
 }
 
 VerifiedEpochPtr DirectConnection::load_first_epoch(SectionMask sections) {

@@ -3,6 +3,7 @@
 import os
 import resource
 import signal
+import subprocess
 
 import pytest
 
@@ -22,6 +23,16 @@ def cluster(create_cluster):
 @pytest.fixture
 def open_options(cluster, open_client, key_file):
     return {"config_file": cluster.client_config_file, "key_file": key_file, "client_name": "vm", "agent_socket": ""}
+
+
+@pytest.fixture
+def full_disk(tmp_path):
+    """A file system whose only inode is its root."""
+    mount_point = tmp_path / "disk"
+    mount_point.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "nr_inodes=1", "none", mount_point], check=True)
+    yield mount_point
+    subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
 def set_descriptor_limit(process, limit):
@@ -87,18 +98,33 @@ def test_failed_save_of_a_key_can_be_repeated(start_program, key_file):
 
 
 @requires_root
-@mark_known_issue("a client does not start without a file for its high-water mark")
-def test_client_starts_on_a_full_cache_disk(start_program, open_options, tmp_path):
-    disk = tmp_path / "disk"
-    disk.mkdir()
-    script = 'mount -t tmpfs -o nr_inodes=1 none "$0" && exec "$1"'
-    driver = start_program("client-driver", wrapper_command=["unshare", "--mount", "sh", "-c", script, disk])
-    try:
-        driver.call_method("open_client", **open_options, cache_directory=disk)
-    except ClientError as error:
-        check_promise("No space left" not in str(error), str(error))
-        raise
-    driver.call_method("wait_until_fresh")
+def test_client_starts_on_a_full_cache_disk(cluster, start_program, open_options, full_disk):
+    driver = start_program("client-driver")
+    driver.call_method("open_client", **open_options, cache_directory=full_disk)
+    epoch = driver.call_method("wait_for_epoch", epoch=advance_epoch(cluster))["epoch"]
+    assert driver.call_method("get_status")["cache_error"]
+
+    subprocess.run(["mount", "-o", "remount,nr_inodes=64", full_disk], check=True)
+    wait_until((full_disk / cluster.cluster_id / "snapshot").exists, "the cache's snapshot")
+    driver.expect_clean_exit()
+    cluster.kill_nodes()
+    driver = start_program("client-driver")
+    driver.call_method("open_client", **open_options, cache_directory=full_disk)
+    assert driver.call_method("get_map")["epoch"] >= epoch
+
+
+@requires_root
+def test_agent_starts_on_a_full_cache_disk(cluster, full_disk):
+    with Host(cluster, "host0") as host:
+        host.agent.stop()
+        host.agent.state_directory = full_disk / "agent"
+        host.agent.start()
+        reader = host.attach_client("vm")
+        reader.wait_for_epoch(advance_epoch(cluster))
+        assert reader.call_method("get_status")["uses_agent"]
+
+        subprocess.run(["mount", "-o", "remount,nr_inodes=64", full_disk], check=True)
+        wait_until((full_disk / "agent" / cluster.cluster_id / "snapshot").exists, "the cache's snapshot")
 
 
 @requires_root

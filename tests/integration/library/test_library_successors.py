@@ -1,23 +1,17 @@
-"""The successor of a killed library, which lacks the copy of the high-water mark or does not read it."""
+"""The successor of a killed library, with or without the copy of its high-water mark."""
 
-import fcntl
 import os
-import struct
 import subprocess
 
 import pytest
 
-from harness import wait_until
 from harness.epochs import advance_epoch
-from harness.known_issues import check_promise, mark_known_issue
 from harness.library import list_mark_copies
 from harness.power_loss import mount_loop_disk, requires_root
 from integration.upgrades.test_release_upgrade import OLD_DRIVER
 
 pytestmark = requires_root
 
-F_GET_RW_HINT = 1035
-CURRENT_MARK_HINT = struct.pack("Q", 1)
 CONTAINER = ["unshare", "--ipc"]
 requires_release = pytest.mark.skipif(
     "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)"
@@ -63,10 +57,11 @@ def driver(open_driver, wrapper_command):
 
 @pytest.fixture
 def read_successor_epoch(cluster, open_driver, tmp_path):
-    def read_epoch(program="client-driver"):
+    def read_epoch(program="client-driver", keeps_copy=False):
         cluster.kill_nodes()
         (mark_copy,) = list_mark_copies(tmp_path)
-        mark_copy.unlink()
+        if not keeps_copy:
+            mark_copy.unlink()
         return open_driver(program).call_method("get_map")["epoch"]
 
     return read_epoch
@@ -81,11 +76,21 @@ def deliver_epochs(cluster, driver):
 @parametrize_successor
 def test_successor_has_the_last_epoch_without_quorum(cluster, disk, driver, read_successor_epoch, successor_program):
     epoch = deliver_epochs(cluster, driver)
-    # The library waits for a slow disk only up to a timeout.
-    with (disk.mount_point / cluster.cluster_id / "high-water-mark.flag").open() as flag:
-        wait_until(lambda: fcntl.fcntl(flag, F_GET_RW_HINT, bytes(8)) == CURRENT_MARK_HINT, "the mark's write")
     driver.kill_and_wait()
-    assert read_successor_epoch(successor_program) >= epoch
+    assert read_successor_epoch(successor_program, keeps_copy=True) >= epoch
+
+
+@parametrize_wrapper
+def test_successor_without_the_copy_waits_for_a_confirmed_map(cluster, driver, open_driver, tmp_path):
+    epoch = deliver_epochs(cluster, driver)
+    driver.kill_and_wait()
+    cluster.kill_nodes()
+    (mark_copy,) = list_mark_copies(tmp_path)
+    mark_copy.unlink()
+    successor = open_driver()
+    assert successor.call_method("get_map")["epoch"] == 0
+    cluster.start()
+    successor.call_method("wait_for_epoch", epoch=epoch)
 
 
 @parametrize_wrapper
@@ -108,13 +113,11 @@ def test_epoch_does_not_decrease_after_a_loss_of_unsynced_writes(cluster, disk, 
     assert read_successor_epoch() in (0, epoch)
 
 
-@mark_known_issue("neither the disk nor the container's /dev/shm keeps a trace of the epochs after the disk's failure")
-@pytest.mark.parametrize("wrapper_command", [CONTAINER], ids=["container"])
+@parametrize_wrapper
 def test_epoch_does_not_decrease_after_a_failure_of_all_writes(cluster, disk, driver, read_successor_epoch):
     subprocess.run(["sync", "--file-system", disk.mount_point], check=True)
     disk.discard_unsynced_writes()
     epoch = deliver_epochs(cluster, driver)
     driver.kill_and_wait()
     disk.remount_image()
-    successor_epoch = read_successor_epoch()
-    check_promise(successor_epoch in (0, epoch), f"epoch {successor_epoch} follows epoch {epoch}")
+    assert read_successor_epoch() in (0, epoch)

@@ -1,6 +1,7 @@
 #include "client/cache/high_water_mark.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "client/cache/cache_files.h"
@@ -9,8 +10,9 @@
 namespace clustermap::client {
 namespace {
 
-// The parameter is MarkCopyOptions::is_authoritative.
-class HighWaterMarkDeathTest : public testing::TestWithParam<bool> {
+using enum Mark::Kind;
+
+class HighWaterMarkDeathTest : public testing::Test {
  protected:
   HighWaterMark open_mark(const std::string& name, std::string_view boot_id = "boot") const {
     return {disk.get_path() / name, boot_id, options};
@@ -26,100 +28,99 @@ class HighWaterMarkDeathTest : public testing::TestWithParam<bool> {
     EXPECT_EXIT(run_process(), testing::ExitedWithCode(0), "");
   }
 
-  void crash_at_epoch(const std::string& name, EpochNumber epoch) const {
-    crash_after_update(name, [epoch](HighWaterMark& mark) {
-      mark.set_epoch(epoch);
+  void crash_at_epoch(const std::string& name, EpochNumber epoch, Mark::Kind kind = kExact) const {
+    crash_after_update(name, [epoch, kind](HighWaterMark& mark) {
+      mark.set_mark({epoch, kind});
       mark.flush_update();
     });
   }
 
-  // A new mount has the same effect.
-  void delete_flag(const std::string& name) const { std::filesystem::remove(disk.get_path() / (name + ".flag")); }
+  void delete_copies() const {
+    for (const std::filesystem::path& path : list_copies()) std::filesystem::remove(path);
+  }
 
   std::set<std::filesystem::path> list_copies() const { return list_files(options.directory, "clustermap-mark-"); }
 
   const test::TemporaryDirectory disk;
   const test::TemporaryDirectory shared_memory;
-  MarkCopyOptions options{.directory = shared_memory.get_path(), .is_authoritative = GetParam(), .max_unused_count = 3};
+  MarkCopyOptions options{.directory = shared_memory.get_path(), .max_unused_count = 3};
 };
 
-TEST_P(HighWaterMarkDeathTest, CopySurvivesACrashButNoCleanExit) {
+TEST_F(HighWaterMarkDeathTest, CopySurvivesACrashButNoCleanExit) {
   crash_at_epoch("mark", 7);
-  EXPECT_EQ(open_mark("mark").get_epoch(), EpochNumber{7});
+  EXPECT_EQ(open_mark("mark").get_mark(), (Mark{7, kExact}));
   EXPECT_TRUE(list_copies().empty());
-  EXPECT_EQ(open_mark("mark", "next boot").get_epoch(), EpochNumber{7});
+  EXPECT_EQ(open_mark("mark", "next boot").get_mark(), (Mark{7, kExact}));
 }
 
-TEST_P(HighWaterMarkDeathTest, OnlyUnusedCopiesAreEvicted) {
+TEST_F(HighWaterMarkDeathTest, CopyHasTheUpdatesThatTheFileLacks) {
+  crash_after_update("mark", [](HighWaterMark& mark) { mark.set_mark({7, kExact}); });
+  crash_after_update("mark", [](HighWaterMark&) {});
+  EXPECT_EQ(open_mark("mark").get_mark(), (Mark{7, kExact}));
+}
+
+TEST_F(HighWaterMarkDeathTest, OnlyUnusedCopiesAreEvicted) {
   const HighWaterMark open = open_mark("open");
   const std::filesystem::path open_copy = *list_copies().begin();
   for (int index = 0; index < 10; ++index) crash_at_epoch(std::to_string(index), 7);
   EXPECT_EQ(list_copies().size(), options.max_unused_count + 1);
   EXPECT_TRUE(list_copies().contains(open_copy));
-  EXPECT_EQ(open_mark("9").get_epoch(), EpochNumber{7});
+  EXPECT_EQ(open_mark("9").get_mark(), (Mark{7, kExact}));
 }
 
-TEST_P(HighWaterMarkDeathTest, MarkIsKnownAfterAnEviction) {
-  options.max_unused_count = 1;
-  crash_at_epoch("mark", 7);
-  crash_at_epoch("other", 7);
-  EXPECT_EQ(open_mark("mark").get_epoch(), EpochNumber{7});
+TEST_F(HighWaterMarkDeathTest, FileOfACrashedProcessIsOnlyALowerBound) {
+  for (const Mark::Kind kind : {kExact, kDeferredToAgent}) {
+    crash_at_epoch("mark", 7, kind);
+    delete_copies();
+    // A clean exit without a new mark proves nothing either.
+    for (int restart = 0; restart < 2; ++restart) EXPECT_EQ(open_mark("mark").get_mark(), (Mark{7, kLowerBound}));
+  }
 }
 
-TEST_P(HighWaterMarkDeathTest, OnlyASyncedMarkIsKnownAfterAnEvictionAndANewMount) {
-  options.max_unused_count = 1;
-  crash_at_epoch("mark", 7);
-  delete_flag("mark");
-  crash_at_epoch("other", 7);
-  EXPECT_EQ(open_mark("mark").get_epoch_before_agent(), GetParam() ? std::nullopt : std::optional<EpochNumber>(7));
+TEST_F(HighWaterMarkDeathTest, ClosedFileDoesNotOutlastTheNextStart) {
+  open_mark("mark").set_mark({3, kExact});
+  crash_after_update("mark", [](HighWaterMark& mark) { mark.set_mark({7, kExact}); });
+  delete_copies();
+  EXPECT_EQ(open_mark("mark").get_mark(), (Mark{3, kLowerBound}));
 }
 
-TEST_P(HighWaterMarkDeathTest, LateWriteDoesNotUndoAnInvalidation) {
-  options.max_unused_count = 1;
-  crash_after_update("mark", [this](HighWaterMark& mark) {
-    const std::string contents = os::read_file(disk.get_path() / "mark");
-    mark.set_epoch(7);
-    mark.try_invalidate_outdated_file();
-    os::write_file(disk.get_path() / "mark", contents);
+TEST_F(HighWaterMarkDeathTest, FailedWritesLeaveNoOutdatedProof) {
+  const auto forbid_writes = [] {
+    const rlimit limit{};
+    setrlimit(RLIMIT_FSIZE, &limit);
+  };
+  crash_after_update("copy", [&](HighWaterMark& mark) {
+    forbid_writes();
+    mark.set_mark({7, kExact});
   });
-  crash_at_epoch("other", 7);
-  EXPECT_EQ(open_mark("mark").get_epoch_before_agent(), std::nullopt);
+  EXPECT_EQ(open_mark("copy").get_mark().kind, kLowerBound);
+
+  open_mark("file").set_mark({3, kExact});
+  const auto run_process = [&] {
+    forbid_writes();
+    HighWaterMark mark = open_mark("file");
+    _exit(mark.get_mark() == Mark{3, kExact} && !mark.get_error().empty() ? 0 : 1);
+  };
+  EXPECT_EXIT(run_process(), testing::ExitedWithCode(0), "");
+  EXPECT_EQ(open_mark("file").get_mark().kind, kLowerBound);
 }
 
-TEST_P(HighWaterMarkDeathTest, InvalidationDoesNotAffectALaterRecordOfAnOlderRelease) {
-  constexpr size_t kOldRecordBytes = 72;
-  crash_after_update("mark", [](HighWaterMark& mark) {
-    mark.set_epoch(7);
-    mark.try_invalidate_outdated_file();
-  });
-  crash_at_epoch("other", 9);
-  os::write_file(disk.get_path() / "mark", os::read_file(disk.get_path() / "other").substr(0, kOldRecordBytes));
-  EXPECT_EQ(open_mark("mark").get_epoch(), EpochNumber{9});
-}
-
-TEST_P(HighWaterMarkDeathTest, OutdatedCopyInOtherSharedMemoryIsNotTrusted) {
+TEST_F(HighWaterMarkDeathTest, OutdatedCopyInOtherSharedMemoryIsNotTrusted) {
   crash_at_epoch("mark", 1);
   const test::TemporaryDirectory other_shared_memory;
   options.directory = other_shared_memory.get_path();
-  crash_at_epoch("mark", 7);
-  delete_flag("mark");
+  crash_after_update("mark", [](HighWaterMark& mark) { mark.set_mark({7, kExact}); });
   options.directory = shared_memory.get_path();
-  EXPECT_EQ(open_mark("mark").get_epoch(), GetParam() ? std::nullopt : std::optional<EpochNumber>(7));
+  EXPECT_EQ(open_mark("mark").get_mark().kind, kLowerBound);
 }
 
-TEST_P(HighWaterMarkDeathTest, OnlyADeferralSurvivesAMachineCrash) {
+TEST_F(HighWaterMarkDeathTest, OnlyADeferralSurvivesAMachineCrash) {
   crash_at_epoch("direct", 7);
-  EXPECT_EQ(open_mark("direct", "next boot").get_epoch_before_agent(), std::nullopt);
-  crash_after_update("attached", [](HighWaterMark& mark) {
-    mark.defer_to_agent(7);
-    mark.flush_update();
-  });
-  const HighWaterMark mark = open_mark("attached", "next boot");
-  EXPECT_EQ(mark.get_epoch(), std::nullopt);
-  EXPECT_EQ(mark.get_epoch_before_agent(), EpochNumber{7});
+  crash_at_epoch("attached", 7, kDeferredToAgent);
+  delete_copies();
+  EXPECT_EQ(open_mark("direct", "next boot").get_mark(), (Mark{7, kLowerBound}));
+  EXPECT_EQ(open_mark("attached", "next boot").get_mark(), (Mark{7, kDeferredToAgent}));
 }
-
-INSTANTIATE_TEST_SUITE_P(Copies, HighWaterMarkDeathTest, testing::Bool());
 
 }  // namespace
 }  // namespace clustermap::client

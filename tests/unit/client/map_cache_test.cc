@@ -71,10 +71,17 @@ class MapCacheTest : public testing::Test {
 };
 
 TEST_F(MapCacheTest, SurvivesProcessCrash) {
+  const TemporaryDirectory shared_memory;
+  const MarkCopyOptions copy_options{.directory = shared_memory.get_path()};
+  cache.emplace(directory, "boot", 1, copy_options);
+  ASSERT_NE(cache->load_epoch(kPublishedSections), nullptr);
   publish_deltas(5);
   fs::copy(directory, backup);
+  fs::copy(shared_memory.get_path(), root.get_path() / "copies");
   restore_backup();
-  EXPECT_EQ(reopen_cache(), 6U);
+  fs::copy(root.get_path() / "copies", shared_memory.get_path());
+  cache.emplace(directory, "boot", 1, copy_options);
+  EXPECT_EQ(cache->load_epoch(kPublishedSections)->state.epoch, 6U);
   EXPECT_FALSE(cache->try_raise_mark(5, /*is_stale=*/false));
   EXPECT_TRUE(cache->try_raise_mark(6, /*is_stale=*/true));
 }
