@@ -16,6 +16,7 @@ inline constexpr std::string_view kDaemonPrefix = "t/daemon/";
 inline constexpr std::string_view kFlagPrefix = "t/flag/";
 inline constexpr std::string_view kMemberPrefix = "t/member/";
 inline constexpr std::string_view kRelayPrefix = "t/relay/";
+inline constexpr std::string_view kTombstonePrefix = "t/tombstone/";
 inline constexpr std::string_view kPoolPrefix = "p/pool/";
 inline constexpr std::string_view kActingGroupPrefix = "p/acting/";
 inline constexpr std::string_view kOverridePrefix = "p/override/";
@@ -24,6 +25,8 @@ inline constexpr std::string_view kBlocklistPrefix = "a/block/";
 inline constexpr std::string_view kOwnerPrefix = "s/owner/";
 inline constexpr std::string_view kFenceOwnerPrefix = "s/fence-owner/";
 inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
+inline constexpr std::string_view kImportPrefix = "s/checkpoint-import/";
+inline constexpr std::string_view kImportDigestsPrefix = "s/checkpoint-digests/";
 inline constexpr std::string_view kTokenPrefix = kTokenKeyPrefix;
 inline constexpr std::string_view kLostPoolIdsPrefix = kLostPoolIdsKeyPrefix;
 
