@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include "base/generation.h"
 #include "protocol/epoch_codec.h"
 #include "protocol/framing.h"
 #include "protocol/map_budget.h"
 #include "protocol/preparation_record.h"
+#include "records/sha256.h"
 #include "sandbox/budget_check.h"
 #include "sandbox/preparation.h"
 #include "sandbox/staged_records.h"
@@ -19,6 +21,8 @@ using Outcome = pb::InvocationResult;
 constexpr size_t kResultBytes = 2 << 20;
 // The modules with this record format or a later one keep the checkpoints of `import`.
 constexpr uint32_t kCheckpointRecordFormat = 4;
+// The activation of a module with this record format or a later one gives the map a generation, unless it has one.
+constexpr uint32_t kGenerationRecordFormat = 5;
 
 // Runs steps of modules on an overlay of the records, until one fails.
 class StepRunner {
@@ -143,6 +147,14 @@ std::optional<pb::Migration> read_migration(const RecordView& records) {
   return value && parse_message(*value, state) ? std::optional(state) : std::nullopt;
 }
 
+// Every member must compute the same id, so its randomness is that of the command's request id and credential.
+Generation derive_generation(const pb::Invocation& invocation) {
+  const pb::Command& command = invocation.command();
+  const std::string position = fmt::format("{} {}", invocation.command_index(), invocation.timestamp_ms());
+  return create_generation(invocation.timestamp_ms(), 0,
+                           to_view(compute_sha256({position, command.request_id(), command.credential()})));
+}
+
 }  // namespace
 
 Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records, const pb::Invocation& invocation,
@@ -194,6 +206,10 @@ Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records,
     if (records.find_record(kCheckpointStartKey)) writes.entries[std::string(kCheckpointStartKey)].value.reset();
   } else if (state.source_format() < kCheckpointRecordFormat) {
     writes.entries[std::string(kCheckpointStartKey)].value = std::to_string(invocation.command_index());
+  }
+  if (module.get_record_format() >= kGenerationRecordFormat && !records.find_record(kGenerationKeys[0])) {
+    const std::string generation = encode_generation(derive_generation(invocation));
+    for (const std::string_view key : kGenerationKeys) writes.entries[std::string(key)].value = generation;
   }
   if (has_budget) {
     writes.entries[std::string(kMapBudgetKey)].value =

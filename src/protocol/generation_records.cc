@@ -1,0 +1,62 @@
+#include "protocol/generation_records.h"
+
+#include <algorithm>
+
+#include "protocol/framing.h"
+
+namespace clustermap {
+namespace {
+
+template <typename Message>
+Message read_message(const RecordReader& records, std::string_view key) {
+  Message message;
+  return parse_message(records.find_record(key).value_or(""), message) ? message : Message();
+}
+
+bool contains_position(const pb::Ancestry::Source& source, const pb::MapPosition& position) {
+  if (position.epoch() < source.epoch()) return true;
+  const uint64_t index = position.epoch() - source.epoch();
+  const bool is_listed = index < static_cast<uint64_t>(source.hashes_size());
+  if (index == 0 && (!is_listed || position.hash().empty())) return true;
+  // Another entry may have been chosen in place of one that the restore applied, so only the hash proves descent.
+  return is_listed && source.hashes(static_cast<int>(index)) == position.hash();
+}
+
+}  // namespace
+
+void add_generation_writes(Writes& writes, const Generation& generation) {
+  for (const std::string_view key : kGenerationKeys) add_write(writes, key, encode_generation(generation));
+}
+
+void add_restoring_writes(Writes& writes, const Generation& generation, const RecordReader& source_records,
+                          const pb::Ancestry::Source& source, pb::RestoreState state) {
+  if (is_restoring(source_records)) {
+    const pb::RestoreState earlier = read_restore_state(source_records);
+    state.set_source_epoch(earlier.source_epoch());
+    state.set_source_time_ms(earlier.source_time_ms());
+    state.set_has_discarded_changes(state.has_discarded_changes() || earlier.has_discarded_changes());
+    *state.mutable_up_daemon_ids() = earlier.up_daemon_ids();
+  }
+  pb::Ancestry ancestry = read_ancestry(source_records);
+  *ancestry.add_sources() = source;
+  add_generation_writes(writes, generation);
+  add_write(writes, kAncestryKey, ancestry.SerializeAsString());
+  add_write(writes, kRestoringKey, "1");
+  add_write(writes, kRestoreStateKey, state.SerializeAsString());
+}
+
+pb::Ancestry read_ancestry(const RecordReader& records) { return read_message<pb::Ancestry>(records, kAncestryKey); }
+
+pb::RestoreState read_restore_state(const RecordReader& records) {
+  return read_message<pb::RestoreState>(records, kRestoreStateKey);
+}
+
+bool descends_from(const pb::Ancestry& ancestry, const pb::MapPosition& position) {
+  const auto source = std::ranges::find_if(ancestry.sources(), [&](const pb::Ancestry::Source& candidate) {
+    return position.generation().empty() ? position.epoch() < candidate.next_epoch()
+                                         : position.generation() == candidate.generation();
+  });
+  return source != ancestry.sources().end() && contains_position(*source, position);
+}
+
+}  // namespace clustermap
