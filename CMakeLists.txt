@@ -18,8 +18,8 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # Each library may depend only on those before it.
-set(LIBRARY_ORDER base map module os records protocol net config worker_client paxos store sandbox replica
-                  feed replica_client client canary relay agent balancer gateway controller)
+set(LIBRARY_ORDER base map module os records protocol compat restore net config worker_client paxos store
+                  sandbox replica feed replica_client client canary relay agent balancer gateway controller)
 foreach(library IN LISTS LIBRARY_ORDER)
   add_subdirectory(src/${library})
 endforeach()
