@@ -1,0 +1,1 @@
+add_clustermap_library(compat USES protocol)
