@@ -52,11 +52,15 @@ pb::RestoreState read_restore_state(const RecordReader& records) {
 }
 
 bool descends_from(const pb::Ancestry& ancestry, const pb::MapPosition& position) {
-  const auto source = std::ranges::find_if(ancestry.sources(), [&](const pb::Ancestry::Source& candidate) {
-    return position.generation().empty() ? position.epoch() < candidate.next_epoch()
-                                         : position.generation() == candidate.generation();
-  });
-  return source != ancestry.sources().end() && contains_position(*source, position);
+  const auto& sources = ancestry.sources();
+  auto source = position.generation().empty()
+                    ? sources.begin()
+                    : std::ranges::find(sources, position.generation(), &pb::Ancestry::Source::generation);
+  // A high-water mark may be of a later generation than the cached map.
+  if (position.generation().empty() || position.hash().empty()) {
+    while (source != sources.end() && position.epoch() >= source->next_epoch()) ++source;
+  }
+  return source != sources.end() && contains_position(*source, position);
 }
 
 }  // namespace clustermap

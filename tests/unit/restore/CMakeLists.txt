@@ -1,0 +1,1 @@
+add_clustermap_test(restore clustermap_restore)
