@@ -1,4 +1,5 @@
 import contextlib
+import re
 import shutil
 
 import pytest
@@ -8,6 +9,19 @@ from harness.library import key_file, open_client, public_key, remove_mark_copie
 from harness.scheduling import pytest_addoption, pytest_collection_modifyitems, pytest_configure  # noqa: F401
 
 LOG_TAIL_LINE_COUNT = 40
+# The supervisor restarts a role that ends with such a report, so a test would not notice it.
+SANITIZER_REPORT_PATTERN = re.compile(r"ERROR: \w+Sanitizer|: runtime error: |: violated invariant: ")
+
+
+def print_logs(directory):
+    """Prints the end of each log, which pytest shows only for a failed test. Returns the sanitizers' reports."""
+    reports = []
+    for log_file in sorted(directory.glob("*.log")):
+        text = log_file.read_text(errors="replace")
+        print(f"--- {log_file.name}", *text.splitlines()[-LOG_TAIL_LINE_COUNT:], sep="\n")
+        if match := SANITIZER_REPORT_PATTERN.search(text):
+            reports.append(f"{log_file.name}: {text[max(0, match.start() - 200):match.end() + 4000]}")
+    return reports
 
 
 @pytest.fixture(scope="session")
@@ -24,11 +38,9 @@ def open_cluster(tmp_path_factory):
                     cluster.start()
                 yield cluster
         finally:
-            # pytest shows this output only for a failed test.
-            for log_file in sorted(directory.glob("*.log")):
-                lines = log_file.read_text(errors="replace").splitlines()
-                print(f"--- {log_file.name}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
+            sanitizer_reports = print_logs(directory)
             shutil.rmtree(directory)
+        assert not sanitizer_reports, "\n".join(sanitizer_reports)
 
     return manage_cluster
 
