@@ -26,13 +26,18 @@ def run_ninja_tool(build_directory: Path, *arguments: str) -> str:
     return subprocess.check_output(["ninja", "-t", *arguments], cwd=build_directory, text=True)
 
 
+@functools.cache
+def resolve_path(directory: Path, name: str) -> Path:
+    return (directory / name).resolve()
+
+
 def list_compilations(build_directory: Path) -> list[Compilation]:
     """Omits the objects that have not been built."""
-    resolve_name = functools.cache(lambda name: (build_directory / name).resolve())
     input_files: dict[str, list[Path]] = {}
     for block in run_ninja_tool(build_directory, "deps").strip().split("\n\n"):
         heading, *lines = block.splitlines()
-        input_files[heading.partition(": #deps")[0]] = [resolve_name(line.strip()) for line in lines]
+        object_name = heading.partition(": #deps")[0]
+        input_files[object_name] = [resolve_path(build_directory, line.strip()) for line in lines]
     compilations = []
     for entry in json.loads((build_directory / "compile_commands.json").read_text()):
         arguments = shlex.split(entry["command"])
