@@ -18,8 +18,8 @@ void define_agent_command(CLI::App& command) {
                      "By default $CLUSTERMAP_AGENT_SOCKET, or else /run/clustermap/CLUSTER_ID.sock");
   command.callback([options] {
     configure_logging("agent", 0);
-    load_quarantine(options->state_directory / "quarantine");
-    agent::run_agent(*options, [] { notify_service_manager("READY=1\nWATCHDOG=1"); });
+    run_with_quarantine(options->state_directory / "quarantine", QuarantineScope::kSubscriber,
+                        [&] { agent::run_agent(*options, [] { notify_service_manager("READY=1\nWATCHDOG=1"); }); });
   });
 }
 

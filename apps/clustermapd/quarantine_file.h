@@ -6,11 +6,17 @@
 
 namespace clustermap::server {
 
-// Enables the quarantine of records for this process, and logs those that are in it.
-inline void load_quarantine(const std::filesystem::path& file) {
-  for (const QuarantinedInput& input : enable_quarantine(file)) {
-    spdlog::error("record_quarantined message={}", describe_input(input));
+// Calls `run` with the quarantine of records enabled for this process, and returns its result.
+auto run_with_quarantine(const std::filesystem::path& file, std::optional<QuarantineScope> role, const auto& run) try {
+  if (const size_t failure_count = enable_quarantine(file, role); failure_count > 0) {
+    spdlog::warn("failures_on_records count={} file={}", failure_count, file.string());
   }
+  return run();
+} catch (...) {
+  record_exception();
+  throw;
 }
+
+inline void load_quarantine(const std::filesystem::path& file) { enable_quarantine(file, std::nullopt); }
 
 }  // namespace clustermap::server

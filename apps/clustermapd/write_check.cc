@@ -7,7 +7,6 @@
 #include "canary/index_checker.h"
 #include "client/index/map_state.h"
 #include "controller/blocklist_expiry.h"
-#include "controller/guarded_records.h"
 #include "controller/liveness_tracker.h"
 #include "feed/admission.h"
 #include "feed/publisher/epoch_history.h"
@@ -71,20 +70,17 @@ void check_responses(const RecordReader& records, const Writes& writes) {
   for (const pb::Write& write : writes) {
     // Unlike that of `write`, this value is aligned.
     const std::optional<std::string_view> value = records.find_record(write.key());
-    try_process_record(NativeStep::kResponse, write.key(), write.value(), [&] {
-      map::JsonWriter writer;
-      map::write_change(writer, records, write.key(), value);
-      namer.observe_write(write);
-      std::ignore = namer.format_name(write.key());
-    });
+    map::JsonWriter writer;
+    map::write_change(writer, records, write.key(), value);
+    namer.observe_write(write);
+    std::ignore = namer.format_name(write.key());
   }
 }
 
 void check_timers(const RecordSet& records) {
-  const controller::GuardedRecords guarded_records(records);
-  controller::BlocklistExpiry().list_expiries(guarded_records, std::numeric_limits<int64_t>::max());
+  controller::BlocklistExpiry().list_expiries(records, std::numeric_limits<int64_t>::max());
   if (!has_key_with_prefix(records, map::kDaemonPrefix)) return;
-  controller::LivenessTracker(guarded_records, {}).scan_daemons({});
+  controller::LivenessTracker(records, {}).scan_daemons({});
 }
 
 // What a relay or an agent does for the hello of each written identity.

@@ -4,7 +4,7 @@
 
 namespace clustermap::server {
 
-// Runs each native step of protocol/quarantine.h, placement, and the admission of subscribers.
+// Runs the encoders and the other roles' code that decodes records, including placement and admission.
 sandbox::WriteCheck& get_write_check();
 
 }  // namespace clustermap::server

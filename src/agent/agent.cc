@@ -82,6 +82,7 @@ class Agent final : Environment, client::SessionListener {
     on_progress_();
     while (!is_stopping_) {
       group_.process_events(std::chrono::milliseconds::max());
+      finish_decoding();
       store_.populate_ahead();
     }
     server_.reset();
@@ -160,12 +161,6 @@ class Agent final : Environment, client::SessionListener {
   bool is_failing() const { return indexer_.get_state() == client::EpochIndexer::State::kFailed; }
   bool lacks_resources() const { return is_failing() && indexer_.get_error().code == ErrorCode::kIoError; }
 
-  // Whether the newest map has a record that has ended the agent. Nullopt if that is unknown.
-  std::optional<bool> has_crashing_record() const {
-    const std::optional<bool> result = has_failed_record(NativeStep::kIndex, indexer_.get_newest_records());
-    return has_thrown_on_record_ ? result.value_or(false) : result;
-  }
-
   void handle_epoch(const feed::VerifiedEpochPtr& epoch) override {
     indexer_.add_epoch(epoch);
     advance_indexer();
@@ -188,24 +183,15 @@ class Agent final : Environment, client::SessionListener {
       indexer_.drain_epochs(std::bind_front(&StateDirectory::store_epoch, &state_directory_));
       if (!server_->is_serving()) start_service_if_ready();
     }
-    const bool releases_subscribers = lacks_resources() && has_crashing_record() == false;
-    const bool released_subscribers = std::exchange(has_released_subscribers_, releases_subscribers);
-    if (indexer_.get_state() == previous_state && lacks_resources() == lacked_resources &&
-        releases_subscribers == released_subscribers) {
-      return;
-    }
+    if (indexer_.get_state() == previous_state && lacks_resources() == lacked_resources) return;
     if (!is_failing()) return forward_confirmation();
     was_sampled_stale_ = true;
+    store_.set_failing(!lacks_resources());
     if (lacks_resources()) {
-      // Unless a record would end them, the subscribers can index the epoch on a direct connection.
-      if (const std::optional<bool> has_record = has_crashing_record()) store_.set_failing(*has_record);
-      server_->suspend_service(
-          {releases_subscribers ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable, indexer_.get_error().message});
-    } else {
-      store_.set_failing(true);
-      // The exception for a quarantined record stands for a crash.
-      has_thrown_on_record_ = has_failed_record(NativeStep::kIndex, indexer_.get_newest_records()) != true;
-      if (lacked_resources) start_service_if_ready();
+      // The subscribers connect directly, where each tries a map in a helper process before it indexes it.
+      server_->suspend_service({ErrorCode::kLimitExceeded, indexer_.get_error().message});
+    } else if (lacked_resources) {
+      start_service_if_ready();
     }
     spdlog::error("index_failed reason={}", indexer_.get_error().message);
     report_metrics();
@@ -252,7 +238,7 @@ class Agent final : Environment, client::SessionListener {
     // A reader would run the code that has ended this agent's predecessors.
     const pb::WriteSet records = list_page_records(page);
     for (const pb::Write& record : records.writes()) {
-      if (is_quarantined(NativeStep::kIndex, record.key(), record.value())) *answer->add_quarantined_records() = record;
+      if (is_quarantined(record.value())) *answer->add_quarantined_records() = record;
     }
     dispatcher_.handle_history_page(answer);
   }
@@ -308,8 +294,6 @@ class Agent final : Environment, client::SessionListener {
   std::optional<StateDirectory::Admission> admission_;
   StoreWriter store_;
   client::EpochIndexer indexer_{ClusterMap(), [this] { store_.set_failing(true); }};
-  bool has_thrown_on_record_ = false;
-  bool has_released_subscribers_ = false;
   net::Poller poller_;
   net::Poller::Timer timer_{poller_};
   feed::TimePoint timer_time_ = feed::TimePoint::max();

@@ -68,7 +68,7 @@ class Canary {
     auto* following = std::get_if<Following>(&state_);
     if (following == nullptr) return probe_if_due();
     const RecordSet& records = replica_.get_state().records;
-    run_index_step([&] { following->checker.check_delta(update.delta(), following->records, records); }, kCpuLimit);
+    run_indexing([&] { following->checker.check_delta(update.delta(), following->records, records); }, kCpuLimit);
     verdict_.set_epoch(replica_.get_state().epoch);
     send_verdict();
     following->records = records;
@@ -125,7 +125,7 @@ class Canary {
   // The newest map may be later than the one that was probed.
   void follow_feed() {
     const EpochState& state = replica_.get_state();
-    run_index_step([&] { state_ = Following{IndexChecker(state.records), state.records}; }, kCpuLimit);
+    run_indexing([&] { state_ = Following{IndexChecker(state.records), state.records}; }, kCpuLimit);
     if (verdict_.is_holding()) spdlog::info("feed_released epoch={}", state.epoch);
     verdict_.Clear();
     verdict_.set_base_epoch(state.epoch);
@@ -199,7 +199,7 @@ class Canary {
 
 int run_canary(const NodeConfig& config) {
   // Only for its handlers and its CPU timer: the probes name a record, so no failure is recorded.
-  enable_quarantine("/dev/null");
+  enable_quarantine("/dev/null", QuarantineScope::kSubscriber);
   net::EventLoop loop;
   Canary canary(loop, config);
   loop.handle_signal(SIGTERM, [&] { loop.stop(); });

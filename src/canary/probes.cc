@@ -71,8 +71,8 @@ bool try_run_child(const std::function<void()>& process, milliseconds cpu_limit)
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     prctl(PR_SET_DUMPABLE, 0);
     try {
-      enable_quarantine("/dev/null");  // For its CPU timer.
-      run_index_step(process, cpu_limit);
+      enable_quarantine("/dev/null", QuarantineScope::kSubscriber);  // For its CPU timer.
+      run_indexing(process, cpu_limit);
     } catch (...) {
       _exit(1);
     }

@@ -10,8 +10,7 @@
 
 // Runs the indexing in child processes, so that the caller survives whatever it does. An input fails if two children
 // crash or overrun their CPU time on it; elapsed time counts for nothing. The functions block, and throw
-// std::system_error if they cannot start a child. The calling thread must never run a step of protocol/quarantine.h
-// itself, because a child would not inherit its timer.
+// std::system_error if they cannot start a child.
 namespace clustermap::canary {
 
 // Of CPU time without progress to another record. The longest such work, for the largest map, takes about 30 ms.

@@ -4,7 +4,6 @@
 
 #include "map/fence_commits.h"
 #include "map/keys.h"
-#include "protocol/quarantine.h"
 
 namespace clustermap::controller {
 namespace {
@@ -64,10 +63,7 @@ CommandBodies BlocklistExpiry::list_expiries(const RecordReader& records, int64_
     }
     unconfirmed_ = {};
   }
-  for (const std::string& key : expired_keys_) {
-    try_process_record(NativeStep::kTimer, key, records.find_record(key).value_or(""),
-                       [&] { bodies.push_back(format_expiry(*find_entry(key))); });
-  }
+  for (const std::string& key : expired_keys_) bodies.push_back(format_expiry(*find_entry(key)));
   return bodies;
 }
 

@@ -89,8 +89,8 @@ class VersionStep {
 
   const PlacementVersion::KeySet& changed_keys_;
   const std::vector<std::string_view> daemon_keys_;
-  const GuardedRecords previous_records_;
-  const GuardedRecords records_;
+  const RecordSet& previous_records_;
+  const RecordSet& records_;
   Topologies topologies_;
   Topologies previous_topologies_;
   std::map<std::string, map::PlacementFilter, std::less<>> filters_;

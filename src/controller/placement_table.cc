@@ -1,6 +1,5 @@
 #include "controller/placement_table.h"
 
-#include "controller/guarded_records.h"
 #include "map/placement_filter.h"
 #include "map/placement_inputs.h"
 
@@ -76,8 +75,8 @@ PlacementTable::Changes PlacementTable::find_changes(const RecordSet& records) c
   Changes changes;
   for (const std::string_view key : list_changed_keys(records_, records, map::kDaemonPrefix)) {
     changes.daemons.add_daemon(map::parse_key_number(key));
-    changes.moves_daemon |= !map::has_same_position(map::find_decoded<fb::Daemon>(GuardedRecords(records_), key),
-                                                    map::find_decoded<fb::Daemon>(GuardedRecords(records), key));
+    changes.moves_daemon |= !map::has_same_position(map::find_decoded<fb::Daemon>(records_, key),
+                                                    map::find_decoded<fb::Daemon>(records, key));
   }
   return changes;
 }
@@ -96,7 +95,7 @@ void PlacementTable::mark_pinned_pgs(const RecordSet& records, const Changes& ch
     };
     std::ranges::for_each(list_changed_keys(records_, records, prefix), mark_key);
     if (changes.daemons.is_empty()) return;
-    GuardedRecords(records).scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
+    records.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
       const auto* record = map::decode_record<Table>(value);
       if (record != nullptr && record->daemons() != nullptr && changes.daemons.may_contain_any(*record->daemons()))
         mark_key(key);
@@ -108,9 +107,8 @@ void PlacementTable::mark_pinned_pgs(const RecordSet& records, const Changes& ch
 }
 
 void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool, const Changes& changes) {
-  const GuardedRecords reader(records);
   const std::string device_class(map::to_view(pool.device_class()));
-  const map::Topology& topology = topologies_.try_emplace(device_class, reader, device_class).first->second;
+  const map::Topology& topology = topologies_.try_emplace(device_class, records, device_class).first->second;
   std::optional<map::PlacementFilter> filter;
   if (const auto previous = changes.previous_topologies.find(device_class);
       previous != changes.previous_topologies.end()) {
@@ -126,7 +124,7 @@ void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool,
         !(filter && filter->may_move_pg(pool, pg))) {
       continue;
     }
-    auto placement = map::locate_pg(reader, topology, pool, pg);
+    auto placement = map::locate_pg(records, topology, pool, pg);
     placements.set_placement(placement ? *std::move(placement) : map::Placement{pg, {}, {}, {}});
     placements.is_updated[pg] = true;
     ++computed_count_;
@@ -139,7 +137,7 @@ void PlacementTable::update_placements(const RecordSet& records) {
   if (!changes.daemons.is_empty()) topologies_.clear();
   std::vector<const fb::Pool*> pools;
   std::map<PoolId, PoolPlacements> previous_pools = std::exchange(pools_, {});
-  GuardedRecords(records).scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
     if (pool == nullptr || key != map::make_pool_key(pool->id())) return true;
     pools.push_back(pool);

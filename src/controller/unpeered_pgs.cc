@@ -134,7 +134,7 @@ void UnpeeredPgTracker::update_pgs(const StatusTable& table, std::span<const Pla
       if (report.epoch >= pg.first_epoch) pg = {report.epoch, report.epoch, report.epoch};
     }
   }
-  const GuardedRecords records(versions.back().sections);
+  const RecordSet& records = versions.back().sections;
   std::map<PoolId, std::vector<PgSinceEpoch>> unpeered_pgs;
   absl::erase_if(pgs_, [&](auto& entry) {
     auto& [id, pg] = entry;
@@ -170,7 +170,7 @@ UnpeeredPgTracker::Answer UnpeeredPgTracker::find_unpeered_pgs(const StatusTable
                                                                const pb::ControllerQuery::Peering& query,
                                                                bool are_reports_pending) {
   update_pgs(table, versions, query.epoch());
-  const GuardedRecords records(versions.back().sections);
+  const RecordSet& records = versions.back().sections;
   const ActingSetClassifier classifier(records, query);
   const EpochNumber min_held_epoch = classifier.get_min_held_epoch();
   const auto clean_epochs = collect_last_clean_epochs(table);

@@ -6,6 +6,7 @@
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap::feed {
 namespace {
@@ -74,6 +75,10 @@ bool are_sections_permitted(const Identity& identity, SectionMask sections, Sect
 
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections) {
   if (identity.kind != Kind::kRelay && !is_listed_key(records, identity)) {
+    if (const auto value = records.find_record(make_identity_key(identity)); value && is_quarantined(*value)) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("the record of {} is quarantined", describe_identity(identity))};
+    }
     return Error{ErrorCode::kUnauthenticated,
                  fmt::format("the map does not list this public_key for {}", describe_identity(identity))};
   }

@@ -2,16 +2,23 @@
 
 #include <string>
 #include <string_view>
+#include <typeinfo>
 
+#include "base/decode_hook.h"
 #include "base/ids.h"
 #include "base/record_reader.h"
 #include "map/records_generated.h"
 
 namespace clustermap::map {
 
-// Returns a view into `value`, or nullptr unless `value` is a well-formed FlatBuffer of type Table.
+// Returns a view into `value`, or nullptr unless `value` is a well-formed FlatBuffer of type Table. Native code reads
+// the fields of a record in no other way, so that a record on which it fails can be quarantined. That gives nullptr
+// too.
 template <typename Table>
 const Table* decode_record(std::string_view value) {
+#ifndef __wasm__
+  if (decode_hook != nullptr && !decode_hook(typeid(Table).name(), value)) return nullptr;
+#endif
   flatbuffers::Verifier verifier(reinterpret_cast<const uint8_t*>(value.data()), value.size());
   return verifier.VerifyBuffer<Table>(nullptr) ? flatbuffers::GetRoot<Table>(value.data()) : nullptr;
 }

@@ -11,6 +11,7 @@
 #include "net/connector.h"
 #include "net/heartbeat.h"
 #include "net/pending_writes.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap::net {
 namespace {
@@ -47,7 +48,7 @@ EventLoop::~EventLoop() = default;
 
 void EventLoop::run() {
   const HeartbeatSender heartbeat_sender(*this);
-  state_->io_context.run();
+  while (state_->io_context.run_one() > 0) finish_decoding();
   state_->io_context.restart();
 }
 

@@ -151,8 +151,8 @@ pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
     *part.mutable_writes() = writes;
     compress_bytes(part.SerializeAsString());
   };
-  if (!try_process_writes(NativeStep::kSnapshot, write_set.writes(), encode, encode_alone)) {
-    throw QuarantineError(NativeStep::kSnapshot);
+  if (!try_encode_writes(QuarantineScope::kSnapshot, write_set.writes(), encode, encode_alone)) {
+    throw QuarantineError();
   }
   return chunk;
 }

@@ -1,23 +1,18 @@
 #include "protocol/quarantine.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <pthread.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <csetjmp>
 #include <csignal>
-#include <cstring>
 #include <ctime>
-#include <map>
-#include <tuple>
 
-#include "os/files.h"
+#include "base/decode_hook.h"
 #include "os/system_call.h"
+#include "protocol/failure_file.h"
 
 namespace clustermap {
 namespace {
@@ -25,21 +20,11 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::milliseconds;
 
-constexpr std::array kStepNames{"epoch", "delta", "snapshot", "index", "response", "timer"};
-constexpr std::array<const char*, kStepNames.size()> kStepConsequences{
-    "subscribers need a snapshot after its epoch",
-    "subscribers need a snapshot after its epoch",
-    "the feed is blocked for every subscriber that needs a snapshot, and backups fail",
-    "no later epoch is published",
-    "its item is undecodable",
-    "a fence there does not expire, and a daemon's state does not change automatically"};
-constexpr int64_t kRecentFailureSeconds = 60;
-// More recent failures of one step on single records suspend it for all records of that kind, so that their number does
-// not matter.
-constexpr size_t kMaxRecentFailureCount = 6;
 constexpr milliseconds kCpuTickInterval = 25ms;
 constexpr milliseconds kDefaultCpuLimit = 2s;
 constexpr milliseconds kSuspectCpuTime = 1s;
+// For the rest of an event after its last decoding. It is below the supervisor's timeout, whose kill names no record.
+constexpr milliseconds kEventCpuLimit = 20s;
 // Serializing takes under 1 ns for each byte. Every replica pays this limit three times before it continues.
 constexpr milliseconds kMinSerializationCpuLimit = 75ms;
 constexpr size_t kSerializedBytesPerMillisecond = 10'000;
@@ -47,11 +32,9 @@ constexpr size_t kSignalStackBytes = 64 << 10;
 // A fault this close to address 0 is a null dereference, and one this close to the end of the stack an overflow.
 constexpr uintptr_t kGuardBytes = 64 << 10;
 
-// One record, or `writes` with the key of the first. Without a key, a failure is not recorded.
-struct Input {
-  NativeStep step;
-  std::string_view key;
-  std::string_view value{};
+// The encoding of `writes`, or without them the indexing of a map.
+struct Step {
+  QuarantineScope scope;
   const Writes* writes = nullptr;
   milliseconds cpu_limit = kDefaultCpuLimit;
   const std::function<void()>* on_failure = nullptr;
@@ -59,114 +42,62 @@ struct Input {
   sigjmp_buf* failure_target = nullptr;
 };
 
-// An entry of the file. A signal handler writes it, so its size is fixed.
-struct Failure {
-  int64_t executable_time_ns = 0;
-  int64_t time_s = 0;
-  uint64_t input_hash = 0;
-  uint32_t record_count = 0;
-  NativeStep step{};
-  std::array<char, 1027> key{};
-
-  std::string_view get_key() const { return {key.data(), strnlen(key.data(), key.size())}; }
-  QuarantinedInput get_input() const { return {step, std::string(get_key()), record_count}; }
+// It has no pointer to the value, which may have been freed by the time of a failure.
+struct DecodedRecord {
+  std::atomic<const char*> kind = nullptr;  // Null if there is none.
+  std::atomic<uint64_t> hash = 0;
+  std::atomic<uint32_t> value_bytes = 0;
 };
-
-bool is_recent(const Failure& failure) { return std::abs(time(nullptr) - failure.time_s) < kRecentFailureSeconds; }
-
-// Such as "a/block/".
-std::string_view get_kind(std::string_view key) { return key.substr(0, key.find('/', 2) + 1); }
-
-// The failures of one step, in the order of the file.
-class StepFailures {
- public:
-  // Several processes may fail on one input at once, so only its first two failures count.
-  void add_failure(const Failure& failure) {
-    latest_ = failure;
-    const int count = ++counts_[failure.input_hash];
-    if (count == 2) quarantined_.push_back(failure);
-    if (count <= 2 && failure.record_count == 1) single_failures_.push_back(failure);
-  }
-
-  bool is_empty() const { return !latest_; }
-  bool has_recent_failure() const { return latest_ && is_recent(*latest_); }
-  bool is_quarantined(uint64_t input_hash) const {
-    const auto entry = counts_.find(input_hash);
-    return entry != counts_.end() && entry->second >= 2;
-  }
-  // One failure of each input that has two.
-  const std::vector<Failure>& get_quarantined() const { return quarantined_; }
-  const std::vector<Failure>& get_single_failures() const { return single_failures_; }
-
-  // Indexing ends at the first quarantined record, so the number of such records does not matter to it.
-  std::optional<std::string_view> find_suspended_kind() const {
-    if (single_failures_.size() <= kMaxRecentFailureCount || latest_->step == NativeStep::kIndex ||
-        !is_recent(single_failures_[single_failures_.size() - 1 - kMaxRecentFailureCount])) {
-      return std::nullopt;
-    }
-    return get_kind(single_failures_.back().get_key());
-  }
-
- private:
-  std::optional<Failure> latest_;
-  std::map<uint64_t, int> counts_;  // By input hash.
-  std::vector<Failure> quarantined_;
-  std::vector<Failure> single_failures_;
-};
-using Steps = std::array<StepFailures, kStepNames.size()>;
 
 // Most failures end the process. Only the thread that seals epochs changes this after enable_quarantine(), and only
-// the element of kEpoch, which no other thread reads.
+// the failures of kEpoch, which no other thread reads.
 struct Quarantine {
-  std::string file;
-  int64_t executable_time_ns = 0;
-  Steps steps;
+  FailureFile file;
+  QuarantineScope role;
+  std::string suspended_kind{};  // In `role`. Empty if there is none.
+
+  const ScopeFailures& get_role_failures() { return file.get_failures(role); }
 };
 Quarantine* quarantine = nullptr;
 
-thread_local std::atomic<const Input*> current_input = nullptr;
+thread_local std::atomic<const Step*> current_step = nullptr;
+thread_local DecodedRecord decoded_record;
 thread_local std::atomic<int> cpu_tick_count = 0;
 thread_local std::atomic<uintptr_t> lowest_stack_address = 0;
+// Only the thread that called enable_quarantine() has an event loop that a long computation would block.
+thread_local std::atomic<bool> has_event_cpu_limit = false;
 
-uint64_t hash_record(std::string_view key, std::string_view value) {
-  const std::hash<std::string_view> hash;
-  return 31 * hash(key) + hash(value);
-}
-
-void visit_records(const Input& input, const auto& visit) {
-  if (input.writes != nullptr) {
-    for (const pb::Write& write : *input.writes) visit(write.key(), write.value());
-  } else {
-    visit(input.key, input.value);
-  }
-}
-
-uint64_t hash_input(const Input& input) {
+uint64_t hash_writes(const Writes& writes) {
   uint64_t sum = 0;
-  visit_records(input, [&](std::string_view key, std::string_view value) { sum += hash_record(key, value); });
+  for (const pb::Write& write : writes) sum += hash_record(write.key(), write.value());
   return sum;
 }
 
 // Async-signal-safe.
-Failure record_failure(const Input& input) {
-  Failure failure{quarantine->executable_time_ns, time(nullptr), hash_input(input), 0, input.step};
-  visit_records(input, [&](std::string_view, std::string_view) { ++failure.record_count; });
-  input.key.copy(failure.key.data(), failure.key.size());
-  const int descriptor = open(quarantine->file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-  // A partial entry would shift all later ones.
-  const off_t size = lseek(descriptor, 0, SEEK_END);
-  if (size % sizeof failure != 0) std::ignore = ftruncate(descriptor, size - static_cast<off_t>(size % sizeof failure));
-  std::ignore = write(descriptor, &failure, sizeof failure);
-  close(descriptor);
+Failure record_failed_encoding(const Step& step) {
+  Failure failure{.input_hash = hash_writes(*step.writes),
+                  .record_count = static_cast<uint32_t>(step.writes->size()),
+                  .scope = step.scope};
+  (*step.writes)[0].key().copy(failure.label.data(), failure.label.size());
+  quarantine->file.append_failure(failure);
   return failure;
 }
 
-// Async-signal-safe.
-void record_current_input() {
-  const Input* input = current_input.exchange(nullptr);
-  if (input == nullptr) return;
-  if (input->on_failure != nullptr) (*input->on_failure)();
-  if (!input->key.empty()) record_failure(*input);
+// Records the input of this thread, if it has one, and only once. Async-signal-safe.
+void record_failure() {
+  const Step* step = current_step.exchange(nullptr);
+  const char* kind = decoded_record.kind.exchange(nullptr);
+  if (step != nullptr && step->on_failure != nullptr) (*step->on_failure)();
+  if (step != nullptr && step->writes != nullptr) {
+    record_failed_encoding(*step);
+  } else if (step != nullptr || kind != nullptr) {
+    Failure failure{.input_hash = decoded_record.hash,
+                    .record_count = kind != nullptr ? 1U : 0U,
+                    .value_bytes = decoded_record.value_bytes,
+                    .scope = quarantine->role};
+    if (kind != nullptr) std::string_view(kind).copy(failure.label.data(), failure.label.size());
+    quarantine->file.append_failure(failure);
+  }
 }
 
 bool is_stray_access(const siginfo_t& info) {
@@ -181,11 +112,11 @@ void handle_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) 
   // A signal from another process says nothing about the input.
   if (info->si_code > 0 || info->si_pid == getpid()) {
     // Earlier accesses through a stray pointer may have succeeded, and a replica must not vote on corrupt memory.
-    const Input* input = current_input;
-    if (input != nullptr && input->failure_target != nullptr && !is_stray_access(*info)) {
-      siglongjmp(*input->failure_target, 1);
+    const Step* step = current_step;
+    if (step != nullptr && step->failure_target != nullptr && !is_stray_access(*info)) {
+      siglongjmp(*step->failure_target, 1);
     }
-    record_current_input();
+    record_failure();
   }
   raise(signal_number);
 }
@@ -201,13 +132,15 @@ void install_fatal_signal_handlers() {
 }
 
 void handle_cpu_tick(int /*signal_number*/) {
-  const Input* input = current_input;
-  if (input == nullptr) return;
+  const Step* step = current_step;
+  const bool has_record = decoded_record.kind != nullptr;
+  if (step == nullptr && !(has_record && has_event_cpu_limit)) return;
   // The first tick may come at once.
   const milliseconds cpu_time = kCpuTickInterval * cpu_tick_count++;
-  if (cpu_time == kSuspectCpuTime && input->on_failure != nullptr) (*input->on_failure)();
-  if (cpu_time < input->cpu_limit) return;
-  if (input->failure_target != nullptr) siglongjmp(*input->failure_target, 1);
+  if (step == nullptr) return cpu_time < kEventCpuLimit ? void() : std::abort();
+  if (cpu_time == kSuspectCpuTime && step->on_failure != nullptr) (*step->on_failure)();
+  if (cpu_time < (has_record ? std::min(step->cpu_limit, kDefaultCpuLimit) : step->cpu_limit)) return;
+  if (step->failure_target != nullptr) siglongjmp(*step->failure_target, 1);
   std::abort();
 }
 
@@ -248,14 +181,38 @@ class ThreadWatchdog {
   timer_t timer_{};
 };
 
-void set_current_input(const Input* input) {
-  thread_local const ThreadWatchdog watchdog;
+thread_local std::optional<ThreadWatchdog> watchdog;
+
+void restart_cpu_time() {
+  if (!watchdog) watchdog.emplace();
   cpu_tick_count.store(0, std::memory_order_relaxed);
-  current_input.store(input, std::memory_order_release);
 }
 
-void inject_and_process(const Input& input, const std::function<void()>& process) {
-  if (inject_native_bug != nullptr) visit_records(input, std::bind_front(inject_native_bug, input.step));
+void set_current_step(const Step* step) {
+  restart_cpu_time();
+  decoded_record.kind.store(nullptr, std::memory_order_relaxed);
+  current_step.store(step, std::memory_order_release);
+}
+
+bool try_start_decoding(const char* kind, std::string_view value) {
+  const uint64_t hash = hash_value(value);
+  const ScopeFailures& failures = quarantine->get_role_failures();
+  if (failures.get_count() > 0 && (failures.is_quarantined(hash) || quarantine->suspended_kind == kind)) {
+    if (current_step != nullptr) throw std::runtime_error("it needs a record that is quarantined");
+    return false;
+  }
+  restart_cpu_time();
+  decoded_record.hash.store(hash, std::memory_order_relaxed);
+  decoded_record.value_bytes.store(value.size(), std::memory_order_relaxed);
+  decoded_record.kind.store(kind, std::memory_order_release);
+  if (inject_native_bug != nullptr) inject_native_bug(get_name(quarantine->role), {}, value);
+  return true;
+}
+
+void inject_and_process(const Step& step, const std::function<void()>& process) {
+  if (inject_native_bug != nullptr && step.writes != nullptr) {
+    for (const pb::Write& write : *step.writes) inject_native_bug(get_name(step.scope), write.key(), write.value());
+  }
   process();
 }
 
@@ -269,221 +226,156 @@ bool is_resource_error() try { throw; } catch (const std::system_error&) {
 }
 
 // Steps may nest. No object has a destructor, because siglongjmp() may skip this function.
-void run_step(const Input& input, const std::function<void()>& process) {
-  const Input* const outer_input = current_input.load(std::memory_order_relaxed);
-  set_current_input(&input);
+void run_step(const Step& step, const std::function<void()>& process) {
+  const Step* const outer_step = current_step.load(std::memory_order_relaxed);
+  set_current_step(&step);
   try {
-    inject_and_process(input, process);
+    inject_and_process(step, process);
   } catch (...) {
-    const bool is_handled = input.step == NativeStep::kIndex || input.failure_target != nullptr;
-    if (!is_handled && !is_resource_error()) record_current_input();
-    set_current_input(outer_input);
+    if (step.writes != nullptr && step.failure_target == nullptr) record_exception();
+    set_current_step(outer_step);
     throw;
   }
-  set_current_input(outer_input);
+  set_current_step(outer_step);
 }
 
-int64_t get_executable_time_ns() {
-  struct stat status = {};
-  check_system_call(stat("/proc/self/exe", &status), "stat");
-  return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
-}
-
-std::vector<Failure> read_failures(const std::filesystem::path& file) try {
-  if (!std::filesystem::exists(file)) return {};
-  const std::string contents = os::read_file(file);
-  std::vector<Failure> failures(contents.size() / sizeof(Failure));
-  std::copy_n(contents.data(), failures.size() * sizeof(Failure), reinterpret_cast<char*>(failures.data()));
-  std::erase_if(failures, [time_ns = get_executable_time_ns()](const Failure& failure) {
-    return failure.executable_time_ns != time_ns || static_cast<size_t>(failure.step) >= kStepNames.size();
-  });
-  return failures;
-} catch (const std::system_error&) {
-  return {};
-}
-
-// Allocates blocks after the end of `file`, so that record_failure() also succeeds on a full file system. An error
-// must not prevent the start of the process.
-void reserve_failure_space(const std::filesystem::path& file) {
-  constexpr off_t kReservedBytes = 64 * sizeof(Failure);
-  struct stat status = {};
-  if (stat(file.c_str(), &status) == 0 && status.st_blocks * S_BLKSIZE >= status.st_size + kReservedBytes) return;
-  const int descriptor = open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
-  if (descriptor < 0) return;
-  std::ignore = fallocate(descriptor, FALLOC_FL_KEEP_SIZE, status.st_size, kReservedBytes);
-  close(descriptor);
-}
-
-Steps load_steps(const std::filesystem::path& file) {
-  Steps steps;
-  for (const Failure& failure : read_failures(file)) steps[static_cast<size_t>(failure.step)].add_failure(failure);
-  return steps;
-}
-
-StepFailures& get_failures(NativeStep step) { return quarantine->steps[static_cast<size_t>(step)]; }
-
-// Returns false if `writes` are quarantined. Otherwise `run_input` takes them, and before that, after a recent failure
+// Returns false if `writes` are quarantined. Otherwise `encode` takes them, and before that, after a recent failure
 // and if `isolates_writes`, each write by itself. Stops when it returns false.
-bool try_run_writes(NativeStep step, const Writes& writes, bool isolates_writes, const auto& run_input) {
-  const Input input{step, writes[0].key(), {}, &writes};
-  const StepFailures& failures = get_failures(step);
-  if (failures.is_empty()) return run_input(input);
-  const auto is_write_quarantined = [step](const pb::Write& write) {
-    return is_quarantined(step, write.key(), write.value());
+bool try_run_writes(QuarantineScope scope, const Writes& writes, bool isolates_writes, const auto& encode) {
+  const ScopeFailures& failures = quarantine->file.get_failures(scope);
+  if (failures.get_count() == 0) return encode(Step{scope, &writes});
+  const auto suspension = failures.find_suspension();
+  const auto is_write_quarantined = [&](const pb::Write& write) {
+    return failures.is_quarantined(hash_record(write.key(), write.value())) ||
+           (suspension && get_key_kind(suspension->failure.get_label()) == get_key_kind(write.key()));
   };
   if (std::ranges::any_of(writes, is_write_quarantined)) return false;
   // Two processes may have failed on all of them, before either could name the record.
-  const bool is_set_quarantined = failures.is_quarantined(hash_input(input));
+  const bool is_set_quarantined = failures.is_quarantined(hash_writes(writes));
   isolates_writes &= is_set_quarantined || failures.has_recent_failure();
   for (int index = 0; isolates_writes && index < writes.size(); ++index) {
     const Writes single(writes.begin() + index, writes.begin() + index + 1);
-    if (!run_input(Input{step, single[0].key(), {}, &single})) return false;
+    if (!encode(Step{scope, &single})) return false;
   }
-  return !is_set_quarantined && run_input(input);
+  return !is_set_quarantined && encode(Step{scope, &writes});
 }
 
 // Returns false after a failure, which it records.
-bool try_serialize_message(Input input, const google::protobuf::MessageLite& message, std::string& output) {
+bool try_serialize_message(Step step, const google::protobuf::MessageLite& message, std::string& output) {
   output.resize(message.ByteSizeLong());
   const std::function<void()> serialize = [&] {
     message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data()));
   };
   sigjmp_buf target;
-  input.cpu_limit = kMinSerializationCpuLimit + output.size() / kSerializedBytesPerMillisecond * 1ms;
-  input.failure_target = &target;
+  step.cpu_limit = kMinSerializationCpuLimit + output.size() / kSerializedBytesPerMillisecond * 1ms;
+  step.failure_target = &target;
   if (sigsetjmp(target, 0) == 0) {
     try {
-      run_step(input, serialize);
+      run_step(step, serialize);
       return true;
     } catch (...) {
       if (is_resource_error()) throw;
     }
   }
-  set_current_input(nullptr);
+  set_current_step(nullptr);
   install_fatal_signal_handlers();
-  get_failures(input.step).add_failure(record_failure(input));
+  quarantine->file.get_failures(step.scope).add_failure(record_failed_encoding(step));
   return false;
 }
 
 }  // namespace
 
-void (*inject_native_bug)(NativeStep, std::string_view, std::string_view) = nullptr;
+void (*inject_native_bug)(std::string_view, std::string_view, std::string_view) = nullptr;
 
-std::string_view get_name(NativeStep step) { return kStepNames.at(static_cast<size_t>(step)); }
-
-std::vector<QuarantinedInput> enable_quarantine(const std::filesystem::path& file) {
-  reserve_failure_space(file);
-  quarantine = new Quarantine{file, get_executable_time_ns(), load_steps(file)};  // Threads may outlive main().
-  std::vector<QuarantinedInput> inputs;
-  for (const StepFailures& failures : quarantine->steps) {
-    for (const Failure& failure : failures.get_quarantined()) inputs.push_back(failure.get_input());
-  }
-
+size_t enable_quarantine(const std::filesystem::path& file, std::optional<QuarantineScope> role) {
+  quarantine =
+      new Quarantine{FailureFile(file), role.value_or(QuarantineScope::kEpoch)};  // Threads may outlive main().
+  quarantine->file.reserve_space();
   install_fatal_signal_handlers();
   struct sigaction action = {};
   action.sa_handler = handle_cpu_tick;
   action.sa_flags = SA_RESTART | SA_NODEFER;
   check_system_call(sigaction(SIGVTALRM, &action, nullptr), "sigaction");
-  return inputs;
-}
+  watchdog.reset();  // A child of fork() does not inherit the timer.
+  if (!role) return 0;
 
-bool is_quarantined(NativeStep step, std::string_view key, std::string_view value) {
-  if (quarantine == nullptr || get_failures(step).is_empty()) return false;
-  const StepFailures& failures = get_failures(step);
-  return failures.is_quarantined(hash_record(key, value)) || failures.find_suspended_kind() == get_kind(key);
-}
-
-std::optional<bool> has_failed_record(NativeStep step, const RecordReader& records) {
-  if (quarantine == nullptr || get_failures(step).get_single_failures().empty()) return std::nullopt;
-  std::optional<bool> result = false;
-  for (const Failure& failure : get_failures(step).get_single_failures()) {
-    const auto value = records.find_record(failure.get_key());
-    if (!value) continue;
-    if (hash_record(failure.get_key(), *value) == failure.input_hash) return true;
-    result = std::nullopt;
+  if (const auto suspension = quarantine->get_role_failures().find_suspension()) {
+    quarantine->suspended_kind = suspension->failure.get_label();
+    alarm(std::max<int64_t>(suspension->end_time_s - time(nullptr), 1));
   }
-  return result;
+  has_event_cpu_limit = true;
+  decode_hook = try_start_decoding;
+  return quarantine->get_role_failures().get_count();
 }
 
-bool try_process_record(NativeStep step, std::string_view key, std::string_view value,
-                        const std::function<void()>& process) {
-  Input input{step, key, value};
-  if (quarantine == nullptr) return inject_and_process(input, process), true;
-  if (is_quarantined(step, key, value)) return false;
-  if (const Input* outer_input = current_input.load(std::memory_order_relaxed)) {
-    input.cpu_limit = std::min(input.cpu_limit, outer_input->cpu_limit);
-    input.on_failure = outer_input->on_failure;
+void finish_decoding() {
+  if (quarantine == nullptr) return;
+  decoded_record.kind.store(nullptr, std::memory_order_relaxed);
+  cpu_tick_count.store(0, std::memory_order_relaxed);
+}
+
+void record_exception() {
+  if (quarantine != nullptr && !is_resource_error()) record_failure();
+}
+
+bool is_quarantined(std::string_view value) {
+  return quarantine != nullptr && quarantine->get_role_failures().get_count() > 0 &&
+         quarantine->get_role_failures().is_quarantined(hash_value(value));
+}
+
+Status check_placement_inputs(const RecordReader& records) {
+  if (quarantine == nullptr) return {};
+  const auto make_error = [](std::string_view subject) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the {} cannot decode {}; see the health warning record_quarantined",
+                             get_name(quarantine->role), subject)};
+  };
+  if (!quarantine->suspended_kind.empty()) return make_error("one kind of record for up to a minute");
+  for (const Failure& failure : quarantine->get_role_failures().get_quarantined()) {
+    for (const std::string_view prefix : {"t/daemon/", "t/alive/", "p/"}) {
+      if (const auto key = find_failed_key(failure, records, prefix)) return make_error(fmt::format("{:?}", *key));
+    }
   }
-  run_step(input, process);
-  return true;
+  return {};
 }
 
-bool try_process_writes(NativeStep step, const Writes& writes, const std::function<void()>& process,
-                        const std::function<void(const Writes&)>& process_alone) {
-  if (quarantine == nullptr || writes.empty())
-    return inject_and_process({.step = step, .writes = &writes}, process), true;
-  return try_run_writes(step, writes, process_alone != nullptr, [&](const Input& input) {
-    run_step(input, [&] { input.writes == &writes ? process() : process_alone(*input.writes); });
+void run_indexing(const std::function<void()>& process, milliseconds cpu_limit,
+                  const std::function<void()>& on_failure) {
+  if (quarantine == nullptr) return process();
+  run_step({.scope = quarantine->role, .cpu_limit = cpu_limit, .on_failure = on_failure ? &on_failure : nullptr},
+           process);
+}
+
+bool try_encode_writes(QuarantineScope scope, const Writes& writes, const std::function<void()>& encode,
+                       const std::function<void(const Writes&)>& encode_alone) {
+  if (quarantine == nullptr || writes.empty()) return inject_and_process({scope, &writes}, encode), true;
+  return try_run_writes(scope, writes, encode_alone != nullptr, [&](const Step& step) {
+    run_step(step, [&] { step.writes == &writes ? encode() : encode_alone(*step.writes); });
     return true;
   });
-}
-
-void run_index_step(const std::function<void()>& process, milliseconds cpu_limit,
-                    const std::function<void()>& on_failure) {
-  if (quarantine == nullptr) return process();
-  run_step({.step = NativeStep::kIndex, .cpu_limit = cpu_limit, .on_failure = on_failure ? &on_failure : nullptr},
-           process);
 }
 
 std::optional<std::string> try_serialize_epoch(const pb::EpochDelta& delta) {
   std::string output;
   if (quarantine == nullptr || delta.writes().empty()) {
-    try_process_writes(NativeStep::kEpoch, delta.writes(), [&] { output = delta.SerializeAsString(); });
+    try_encode_writes(QuarantineScope::kEpoch, delta.writes(), [&] { output = delta.SerializeAsString(); });
     return output;
   }
   bool has_failed = false;
-  const auto serialize = [&](const Input& input) {
-    has_failed = input.writes == &delta.writes() ? !try_serialize_message(input, delta, output)
-                                                 : !try_serialize_message(input, (*input.writes)[0], output);
+  const auto serialize = [&](const Step& step) {
+    has_failed = step.writes == &delta.writes() ? !try_serialize_message(step, delta, output)
+                                                : !try_serialize_message(step, (*step.writes)[0], output);
     return !has_failed;
   };
   // Each failure is recorded, so a later round finds the input quarantined.
   do {
-    if (try_run_writes(NativeStep::kEpoch, delta.writes(), /*isolates_writes=*/true, serialize)) return output;
+    if (try_run_writes(QuarantineScope::kEpoch, delta.writes(), /*isolates_writes=*/true, serialize)) return output;
   } while (std::exchange(has_failed, false));
   return std::nullopt;
 }
 
-QuarantineError::QuarantineError(NativeStep step)
+QuarantineError::QuarantineError()
     : system_error(std::make_error_code(std::errc::operation_canceled),
-                   fmt::format("a record is quarantined in the step '{}'; see the health warning record_quarantined",
-                               get_name(step))) {}
-
-std::vector<QuarantinedInput> list_quarantined_inputs(const std::filesystem::path& file, const RecordReader& records) {
-  std::vector<QuarantinedInput> inputs;
-  for (const StepFailures& failures : load_steps(file)) {
-    const std::vector<Failure>& quarantined = failures.get_quarantined();
-    for (auto failure = quarantined.begin(); failure != quarantined.end(); ++failure) {
-      const auto value = records.find_record(failure->get_key());
-      if (!value) continue;
-      // A later failure on a single record has named the cause of one on several.
-      const bool is_current = failure->record_count == 1
-                                  ? hash_record(failure->get_key(), *value) == failure->input_hash
-                                  : std::ranges::count(failure, quarantined.end(), 1U, &Failure::record_count) == 0;
-      if (is_current) inputs.push_back(failure->get_input());
-    }
-    const std::optional<std::string_view> kind = failures.find_suspended_kind();
-    if (kind && !quarantined.empty()) inputs.push_back({quarantined[0].step, std::string(*kind), 0});
-  }
-  return inputs;
-}
-
-std::string describe_input(const QuarantinedInput& input) {
-  const std::string subject = input.record_count == 0   ? "for a minute all records under"
-                              : input.record_count == 1 ? "the record"
-                                                        : fmt::format("{} records from", input.record_count);
-  return fmt::format("native code failed twice in the step '{}', which now skips {} {:?}, so {}", get_name(input.step),
-                     subject, input.first_key, kStepConsequences.at(static_cast<size_t>(input.step)));
-}
+                   "a record is quarantined in the scope 'snapshot'; see the health warning record_quarantined") {}
 
 }  // namespace clustermap

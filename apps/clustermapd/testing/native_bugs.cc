@@ -1,11 +1,12 @@
-// Only the test builds link this file. A record whose key or value contains "inject.STEP.KIND" triggers a bug.
-// With "unchecked.STEP.KIND", the workers' check of the writes misses that bug, so the record is committed.
-// STEP may also be "admission", for the name of a client whose key is compared; "replacement", for the host of a daemon
-// whose record is replaced or deleted in the indexes; or "placement", for the name of a pool followed by the host of
-// the first daemon of a PG.
+// Only the test builds link this file. A record whose key or value contains "inject.SITE.KIND" triggers a bug.
+// With "unchecked.SITE.KIND", the workers' check of the writes misses that bug, so the record is committed.
+// SITE is the name of a QuarantineScope, or one of these: "index", for a record that is indexed; "admission", for the
+// name of a client whose key is compared; "replacement", for the host of a daemon whose record is replaced or deleted
+// in the indexes; "placement", for the name of a pool followed by the host of the first daemon of a PG.
 #include <cstdlib>
 #include <stdexcept>
 
+#include "base/decode_hook.h"
 #include "client/index/topology_index.h"
 #include "map/placement.h"
 #include "protocol/quarantine.h"
@@ -20,14 +21,15 @@ namespace {
 }
 
 bool is_worker = false;
+bool runs_write_check = false;
 
-void run_requested_bug(std::string_view step_name, std::string_view key, std::string_view value) {
+void run_requested_bug(std::string_view site, std::string_view key, std::string_view value) {
   const auto contains_text = [&](std::string_view text) {
     return key.find(text) != std::string_view::npos || value.find(text) != std::string_view::npos;
   };
   if (!contains_text("inject.") && !contains_text("unchecked.")) return;
   const auto is_requested = [&](const char* kind) {
-    const std::string bug = std::string(step_name) + "." + kind;
+    const std::string bug = std::string(site) + "." + kind;
     return contains_text("inject." + bug) || (!is_worker && contains_text("unchecked." + bug));
   };
   volatile char zero = 0;
@@ -48,9 +50,19 @@ void run_requested_bug(std::string_view step_name, std::string_view key, std::st
 
 // glibc passes a constructor the arguments of main().
 [[gnu::constructor]] void install_hook(int argument_count, char** arguments) {
-  is_worker = argument_count > 1 && std::string_view(arguments[1]) == "worker";
-  inject_native_bug = [](NativeStep step, std::string_view key, std::string_view value) {
-    run_requested_bug(get_name(step), key, value);
+  const std::string_view command = argument_count > 1 ? arguments[1] : "";
+  is_worker = command == "worker";
+  // These commands run the check of the writes, and so the code of every role.
+  runs_write_check = is_worker || command == "fault" || command == "backup";
+  inject_native_bug = [](std::string_view site, std::string_view key, std::string_view value) {
+    run_requested_bug(site, key, value);
+    if (!runs_write_check || site != get_name(QuarantineScope::kSubscriber)) return;
+    for (const char* role : {"gateway", "controller", "relay"}) run_requested_bug(role, key, value);
+  };
+  if (!runs_write_check) return;
+  decode_hook = [](const char* kind, std::string_view value) {
+    if (std::string_view(kind) != "indexed") inject_native_bug(get_name(QuarantineScope::kSubscriber), {}, value);
+    return true;
   };
 }
 

@@ -116,7 +116,7 @@ bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, 
   if (state_ != State::kFollowing) epoch = remove_delta(epoch);
   const auto index_epoch = [&] { map_ = advance_map(map_, epoch, {}, bucket_layout_); };
   guard != nullptr ? guard->run_indexing(epoch->state.epoch, index_epoch)
-                   : run_index_step(index_epoch, kCpuLimit, on_failure_);
+                   : run_indexing(index_epoch, kCpuLimit, on_failure_);
   if (!epoch->delta || map_.get_epoch() != indexed_epochs_.last + 1) indexed_epochs_.first = map_.get_epoch();
   indexed_epochs_.last = map_.get_epoch();
   epoch_ = std::move(epoch);

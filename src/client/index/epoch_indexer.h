@@ -20,7 +20,7 @@ class EpochIndexer {
     kFailed,     // The newest epoch is tried again at intervals.
   };
 
-  // Starts in kSkipping if `map` has epoch 0. `on_failure` is that of run_index_step().
+  // Starts in kSkipping if `map` has epoch 0. `on_failure` is that of run_indexing().
   // A library passes `guard` instead, or neither.
   explicit EpochIndexer(ClusterMap map, std::function<void()> on_failure = {}, FirstIndexGuard* guard = nullptr);
 

@@ -26,10 +26,15 @@ const T* find_index(const RecordSet& records, Section section) {
   return static_cast<const T*>(records.find_index(section));
 }
 
-// Attributes a failure in `process` to the record.
+// Attributes a failure in `process` to the record, also if it reads only the key.
 void process_record(std::string_view key, std::string_view value, const auto& process) {
-  if (try_process_record(NativeStep::kIndex, key, value, std::cref(process))) return;
-  throw std::runtime_error(describe_input({NativeStep::kIndex, std::string(key), 1}));
+  if (is_quarantined(value)) {
+    throw std::runtime_error(describe_input({QuarantineScope::kSubscriber, std::string(key), 1}));
+  }
+  if (decode_hook != nullptr) decode_hook("indexed", value);
+  if (inject_native_bug != nullptr) inject_native_bug("index", key, value);
+  process();
+  finish_decoding();
 }
 
 // The records that are not skipped.
@@ -119,7 +124,6 @@ struct IndexChanges {
 // The delta's own copy of a value is not aligned, so this reads `records`.
 void add_change(IndexChanges& changes, std::string_view key, const RecordReader& previous, const RecordReader& records,
                 const IndexSources& sources) {
-  changes.sections |= to_mask(get_section(key));
   if (key.starts_with(map::kDaemonPrefix)) {
     changes.topologies.update_daemon(map::find_decoded<fb::Daemon>(previous, key),
                                      map::find_decoded<fb::Daemon>(records, key));
@@ -134,6 +138,11 @@ void add_change(IndexChanges& changes, std::string_view key, const RecordReader&
 }
 
 }  // namespace
+
+bool is_indexed_key(std::string_view key) {
+  return key.starts_with(map::kDaemonPrefix) || key.starts_with(map::kPoolPrefix) ||
+         key.starts_with(map::kBlocklistPrefix);
+}
 
 IndexSources build_indexes(RecordSet& output, const IndexInput& input) {
   const IndexedRecords records(input.records, input.is_skipped);
@@ -155,9 +164,12 @@ IndexSources update_indexes(RecordSet& output, const IndexInput& input, const De
   const IndexedRecords previous(base.records, input.is_skipped);
   IndexChanges changes{TopologyIndexEditor(base.output)};
   for (const Delta::Write& write : delta.get_writes()) {
+    changes.sections |= to_mask(get_section(write.key));
+    if (!is_indexed_key(write.key)) continue;
     const auto add = [&] { add_change(changes, write.key, previous, records, base.sources); };
     write.value && !records.is_skipped(write.key, *write.value) ? process_record(write.key, *write.value, add) : add();
   }
+  finish_decoding();
 
   // Returns true if `section` still needs its index.
   const auto needs_index = [&](Section section, bool has_index_change) {

@@ -29,6 +29,9 @@ struct IndexBase {
   const IndexSources& sources;  // Not null.
 };
 
+// Whether the indexes depend on the record with `key`. The functions below read no other.
+bool is_indexed_key(std::string_view key);
+
 // Both functions store the indexes in `output`, which is a copy of the input's records, or a set without records if
 // nothing will read them. They throw std::runtime_error for a quarantined record, and pass over the daemons at most
 // once.

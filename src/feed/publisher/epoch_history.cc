@@ -39,7 +39,7 @@ void EpochHistory::reset_to_epoch(EpochNumber epoch, const std::string& hash) {
 bool EpochHistory::append_delta(const pb::EpochDelta& delta, const std::optional<SectionDigests>& digests,
                                 const RecordSet* parent_records) {
   if (delta.epoch() != newest_epoch_ + 1 || delta.parent_hash() != newest_hash_) return false;
-  std::optional<Frame> frame = try_encode_delta(NativeStep::kDelta, delta, encode_delta);
+  std::optional<Frame> frame = try_encode_delta(delta, encode_delta);
   if (!frame) return false;
   Entry entry{.frames = {}, .suffix_reusing_frame = {}, .parent_hash = delta.parent_hash(), .digests = digests};
   if (parent_records != nullptr) {

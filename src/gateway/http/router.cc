@@ -11,6 +11,7 @@
 #include "gateway/http/target.h"
 #include "gateway/responses.h"
 #include "gateway/services.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -121,6 +122,11 @@ void call_handler(Services& services, const ExchangePtr& exchange, const Route& 
     count_open_request(services, *exchange, route);
     authenticate_again_on_response(services, *exchange);
     if (!exchange->is_write()) check_consistency(services, *exchange);
+    if (route.access == Access::kPlacement) {
+      if (const Status status = check_placement_inputs(services.replica.get_state().records); !status)
+        throw status.error();
+    }
+    finish_decoding();  // A failure of the handler is not caused by the caller's token.
     route.handler(services, exchange);
   } catch (const Error& error) {
     send_error(*exchange, error);

@@ -14,12 +14,13 @@ using RouteHandler = void(Services& services, const ExchangePtr& exchange);
 
 enum class Access {
   kPublic,
-  kCommand,  // Any token, checked without a read barrier: the module checks it again at apply.
-  kQuery,    // Any token, checked after a read barrier. The module checks the parameters.
-  kToken,    // Any token, checked after a read barrier.
-  kStatus,   // As kToken, but public while this member has no records and so cannot check a token.
-  kWriter,   // As kToken, without the reader role.
-  kAdmin,    // A token with the admin role, checked after a read barrier.
+  kCommand,    // Any token, checked without a read barrier: the module checks it again at apply.
+  kQuery,      // Any token, checked after a read barrier. The module checks the parameters.
+  kToken,      // Any token, checked after a read barrier.
+  kPlacement,  // As kToken, for an answer that is derived from all daemons and pools. See check_placement_inputs().
+  kStatus,     // As kToken, but public while this member has no records and so cannot check a token.
+  kWriter,     // As kToken, without the reader role.
+  kAdmin,      // A token with the admin role, checked after a read barrier.
 };
 
 struct Route {

@@ -7,7 +7,6 @@
 #include "gateway/routes/routes.h"
 #include "map/keys.h"
 #include "map/record_json.h"
-#include "protocol/quarantine.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -24,12 +23,6 @@ struct EpochQuery {
 
   bool has_filter() const { return !kinds.empty() || !name.empty(); }
 };
-
-// Writes the record, or for a quarantined one an empty value, which is formatted as undecodable.
-void write_guarded(std::string_view key, std::optional<std::string_view> value, const auto& write_value) {
-  if (try_process_record(NativeStep::kResponse, key, value.value_or(""), [&] { write_value(value); })) return;
-  write_value(value ? std::optional<std::string_view>("") : std::nullopt);
-}
 
 // Describes the consecutive epochs of one page. The changes of one epoch can be megabytes, so they are written as text
 // without a tree.
@@ -89,14 +82,12 @@ class EpochWriter {
   void write_change(map::JsonWriter& writer, const pb::Write& write, std::string_view name,
                     const std::optional<std::string>* previous_value) const {
     writer.begin_object();
-    write_guarded(write.key(), get_written_value(write),
-                  [&](auto value) { map::write_change_fields(writer, records_, write.key(), value); });
+    map::write_change_fields(writer, records_, write.key(), get_written_value(write));
     writer.write_field("name", name);
     if (previous_value != nullptr) {
       writer.write_key("previous_item");
-      write_guarded(write.key(), *previous_value, [&](auto value) {
-        value ? map::write_item(writer, records_, write.key(), *value) : writer.write_value(std::nullopt);
-      });
+      *previous_value ? map::write_item(writer, records_, write.key(), **previous_value)
+                      : writer.write_value(std::nullopt);
     }
     writer.end_object();
   }

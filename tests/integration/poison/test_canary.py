@@ -169,8 +169,9 @@ def test_a_paused_or_killed_canary_and_a_bug_in_one_delta_hold_nothing(cluster, 
             os.kill(process_id, signal_number)
         reader.wait_until_attached().wait_for_epoch(epoch)
 
-    # The indexes of a whole map do not read this record.
-    reader.wait_for_epoch(host.grant_client("unchecked.index.abort"))
+    # Only a delta makes the indexes fail on this daemon.
+    create_daemon(cluster, 7, host="unchecked.replacement.abort")
+    reader.wait_for_epoch(cluster.apply_command({"type": "daemon.remove", "id": 7, "force": True})["epoch"])
     assert host.agent.process.poll() is None
     assert not any("feed_held" in member.log_file.read_text() for member in cluster.members)
 

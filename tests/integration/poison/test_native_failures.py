@@ -36,11 +36,11 @@ def add_poison(cluster, instance_id):
     return cluster.apply_command(make_batch(["a", instance_id, "z"]))["epoch"]
 
 
-def wait_for_quarantine(members, step, text):
+def wait_for_quarantine(members, scope, text):
     def names_record(member):
         warnings = member.get_status().get("health", [])
         messages = [warning["message"] for warning in warnings if warning["code"] == "record_quarantined"]
-        return any(f"'{step}'" in message and "the record" in message and text in message for message in messages)
+        return any(f"'{scope}'" in message and "the record" in message and text in message for message in messages)
 
     for member in members:
         wait_until(lambda: names_record(member), f"member {member.id} to name {text}")
@@ -194,7 +194,7 @@ def test_member_with_an_empty_disk_recovers_once_the_record_is_removed(cluster):
 
 
 def test_response_shows_a_record_that_cannot_be_formatted_as_undecodable(cluster):
-    poison = "unchecked.response.abort"
+    poison = "unchecked.gateway.abort"
     epoch = add_poison(cluster, poison)
     with_changes = f"/v1/epochs/{epoch}?consistency=linearizable"
     ballot = cluster.wait_for_leader().get_status()["ballot"]
@@ -202,27 +202,60 @@ def test_response_shows_a_record_that_cannot_be_formatted_as_undecodable(cluster
         changes = wait_until(lambda: member.get(with_changes).json.get("changes"), "the changes of the epoch")
         assert [change["item"].get("undecodable", False) for change in changes] == [False, True, False]
         assert (get_restart_count(member, "gateway"), member.get_status()["ballot"]) == (2, ballot)
-    wait_for_quarantine(cluster.members, "response", poison)
+    wait_for_quarantine(cluster.members, "gateway", poison)
     remove_poison(cluster, make_fence(poison, "blocklist.remove"))
 
 
 def test_controller_skips_the_record_and_serves_the_others(cluster):
-    create_daemon(cluster, 9, host="unchecked.timer.null_dereference")
-    wait_for_quarantine(cluster.members, "timer", "t/daemon/")
+    create_daemon(cluster, 9, host="unchecked.controller.null_dereference")
+    wait_for_quarantine(cluster.members, "controller", "t/daemon/")
     leader = cluster.wait_for_leader()
-    cluster.apply_command(make_fence("unchecked.timer.throw", ttl_seconds=1))
-    wait_for_quarantine([leader], "timer", 'unchecked.timer.throw", so a fence there does not expire')
+    cluster.apply_command(make_fence("unchecked.controller.throw", ttl_seconds=1))
+    wait_for_quarantine([leader], "controller", 'unchecked.controller.throw", so a fence there does not expire')
     cluster.apply_command(make_fence("other", ttl_seconds=1))
     wait_until(lambda: len(list_items(leader, "/v1/blocklist")) == 1, "the expiry of the other fence")
     boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
     assert get_restart_count(leader, "controller") == 4
-    cluster.apply_command(make_fence("unchecked.timer.throw", "blocklist.remove"))
+    cluster.apply_command(make_fence("unchecked.controller.throw", "blocklist.remove"))
     remove_poison(cluster, {"type": "daemon.remove", "id": 9})
+
+
+def test_no_answer_is_derived_from_a_map_without_its_quarantined_daemon(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    (member,) = cluster.members
+    create_daemon(cluster, 9, host="unchecked.gateway.abort")
+    epoch = cluster.apply_command(make_fence("other"))["epoch"]
+    targets = [f"/v1/barrier?epoch={epoch}", "/v1/safe-to-stop?rack=rack", "/v1/usage", "/v1/balance"]
+    # This request decodes the daemon.
+    wait_until(lambda: member.get("/metrics").status == 200, "the metrics")
+    wait_for_quarantine([member], "gateway", "t/daemon/0000000009")
+    for target in targets:
+        response = member.get(target)
+        assert (response.status, "t/daemon/0000000009" in response.json["error"]["message"]) == (503, True)
+    remove_poison(cluster, {"type": "daemon.remove", "id": 9})
+    assert member.get(targets[0]).status == 200
+    assert get_restart_count(member, "gateway") == 2
+
+
+@pytest.mark.parametrize("bug", ["admission.abort", "relay.throw", "relay.deep_recursion", "relay.infinite_loop"])
+def test_relay_refuses_only_the_identity_whose_record_it_fails_on(create_cluster, bug):
+    cluster = create_cluster("clustermapd-faults", member_count=1, settings={"relay": {"process_count": 1}})
+    (member,) = cluster.members
+    name = f"unchecked.{bug}"
+    with Subscriber(cluster.client_config_file, grant_client(cluster, name)) as refused:
+        wait_until(lambda: refused.receive_update(0.1) or has_quarantine(member), "the quarantine", 120)
+        wait_for_quarantine([member], "relay", f"a/client/{name}")
+        with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as other:
+            check_subscriber(cluster, other)
+            # Unlike a denial, this failure raises no exception, and the subscriber keeps trying.
+            assert refused.receive_update(2) is None and refused.state.epoch == 0
+            assert get_restart_count(member, "relay") == 2
+            other.wait_for_epoch(remove_poison(cluster, {"type": "client.revoke", "name": name}))
 
 
 def test_a_thousand_such_records_cost_a_bounded_number_of_restarts(cluster):
     leader = cluster.wait_for_leader()
-    cluster.apply_command(make_batch(f"unchecked.timer.throw.{index}" for index in range(1000)))
+    cluster.apply_command(make_batch(f"unchecked.controller.throw.{index}" for index in range(1000)))
     wait_until(lambda: get_restart_count(leader, "controller") == 7, "the suspension of the blocklist scan")
     wait_until(lambda: "all records under" in str(leader.get_status()["health"]), "its warning")
     boot_and_fail_daemon(cluster, leader.subscriber_port, 0)

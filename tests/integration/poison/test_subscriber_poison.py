@@ -204,8 +204,9 @@ def test_readers_leave_an_agent_without_memory_after_any_repair(create_cluster, 
 
 def test_an_agent_takes_the_newest_map_after_a_crash_on_a_delta(cluster, host):
     reader = host.attach_client("vm", program=READER)
-    # The indexes of a whole map do not read this record.
-    epoch = host.grant_client("inject.index.null_dereference")
+    # Only a delta makes the indexes fail on this daemon.
+    create_daemon(cluster, 7, host="inject.replacement.null_dereference")
+    epoch = cluster.apply_command({"type": "daemon.remove", "id": 7, "force": True})["epoch"]
     assert host.agent.process.wait(60) == -signal.SIGSEGV
     host.agent.stop()
     host.agent.start("clustermapd-faults")

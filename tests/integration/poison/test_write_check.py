@@ -20,7 +20,7 @@ from harness.stability import expect_stable_cluster
 from harness.subscribers import create_daemon, grant_client
 from harness.upgrades import finalize_upgrade, get_warning_codes, replace_program, switch_module
 
-STEPS = ("epoch", "delta", "snapshot", "index", "response", "timer")
+STEPS = ("epoch", "delta", "snapshot", "index", "gateway", "controller")
 KINDS = ("throw", "abort", "null_dereference", "deep_recursion", "infinite_loop")
 
 
@@ -72,7 +72,7 @@ def test_a_record_that_subscribers_fail_on_holds_no_feed(cluster, credentials, k
     expect_rejection(cluster, credentials, make_fence(f"inject.index.{kind}"))
 
 
-@pytest.mark.parametrize("step", ["index", "timer"])
+@pytest.mark.parametrize("step", ["index", "controller"])
 def test_a_daemon_is_checked(cluster, credentials, step):
     command = {"type": "daemon.create", "id": 1, "host": f"inject.{step}.abort", "rack": "rack", "weight": 1}
     expect_rejection(cluster, credentials, command)
@@ -236,7 +236,7 @@ def test_a_placement_outside_the_sample_rejects_the_command(create_cluster):
     check_promise(answer["status"] == "rejected", "a map on which placement aborts was committed")
 
 
-@pytest.mark.parametrize("bug", ["index.abort", "index.infinite_loop", "snapshot.throw", "response.stray_write"])
+@pytest.mark.parametrize("bug", ["index.abort", "index.infinite_loop", "snapshot.throw", "gateway.stray_write"])
 def test_a_restore_stops_at_a_record_that_native_code_fails_on(create_cluster, bug):
     cluster = create_cluster("clustermapd", member_count=1)
     for name in ("first", f"inject.{bug}", "last"):
@@ -259,22 +259,3 @@ def test_a_restore_stops_at_a_record_that_native_code_fails_on(create_cluster, b
     member.start("clustermapd-faults")
     delete_pool(cluster, f"inject.{bug}")
     assert read_injected_records(cluster, grant_client(cluster, "vm")) == {}
-
-
-@mark_known_issue("native code outside the steps has no quarantine")
-def test_a_bug_outside_the_steps_does_not_crash_loop_a_relay(create_cluster, start_program, key_file, public_key):
-    cluster = create_cluster("clustermapd-faults", member_count=1)
-    name = "unchecked.admission.abort"
-    cluster.apply_command({"type": "client.grant", "name": name, "public_keys": [public_key], "pools": {}})
-    (member,) = cluster.members
-    driver = start_program("client-driver")
-    driver.call_method("open_client", config_file=cluster.client_config_file, key_file=key_file, client_name=name)
-    process_ids = set()
-
-    def is_crash_looping():
-        """A quarantine would begin with the third process."""
-        process_ids.update(member.find_process_ids("relay"))
-        return len(process_ids) > 3
-
-    wait_until(lambda: is_crash_looping() or "record_quarantined" in get_warning_codes(member), "a result", 120)
-    check_promise(not is_crash_looping(), f"the relay has had the process ids {process_ids}")

@@ -13,7 +13,7 @@ namespace clustermap::client {
 namespace {
 
 template <int signal_number>
-void send_signal(NativeStep /*step*/, std::string_view /*key*/, std::string_view /*value*/) {
+void send_signal(std::string_view /*site*/, std::string_view /*key*/, std::string_view /*value*/) {
   raise(signal_number);
 }
 
