@@ -16,7 +16,6 @@
 #include "base/revocation.h"
 #include "certificates.h"
 #include "config/config.h"
-#include "config/former_addresses.h"
 #include "config/toml_file.h"
 #include "file_owner.h"
 #include "net/denied_keys.h"
@@ -171,14 +170,6 @@ class ClusterDirectory {
     write_trust_files();
   }
 
-  // Running members tell an old copy at `old_address` that it is outdated.
-  void record_move(const std::string& old_address, const std::string& new_address) {
-    std::set<std::string> addresses = read_former_addresses(directory_);
-    addresses.insert(old_address);
-    addresses.erase(new_address);
-    write_former_addresses(directory_, addresses);
-  }
-
   fs::path write_identity(const std::string& node_name, int validity_days) {
     const CertifiedKey identity = issue_certificate(authority_, node_name, find_address(node_name).host, validity_days);
     fs::path file = write_trust_files(node_name) / "identity.pem";
@@ -219,8 +210,7 @@ class ClusterDirectory {
     return names;
   }
 
-  // Copies the CA certificates, the deny list and the former addresses to the directory of `node_name`, which it
-  // creates and returns.
+  // Copies the CA certificates and the deny list to the directory of `node_name`, which it creates and returns.
   fs::path write_trust_files(const std::string& node_name) const {
     fs::path node_directory = directory_ / node_name;
     fs::create_directory(node_directory);
@@ -228,10 +218,6 @@ class ClusterDirectory {
     os::write_file(node_directory / "ca.pem", trusted_authorities_, kPublicFileMode);
     if (const fs::path file = net::get_denied_keys_file(directory_ / "ca.pem"); fs::exists(file)) {
       os::write_file(node_directory / file.filename(), os::read_file(file), kPublicFileMode);
-    }
-    if (node_name.starts_with(kMemberNamePrefix)) {
-      const std::set<std::string> addresses = read_former_addresses(directory_);
-      if (!addresses.empty()) write_former_addresses(node_directory, addresses);
     }
     return node_directory;
   }
@@ -356,7 +342,6 @@ fs::path move_member(const fs::path& directory, MemberId member_id, const std::s
     if (!fs::exists(file))
       throw std::runtime_error(file.string() + " does not exist; copy it from the member's machine");
   }
-  cluster.record_move(members[id].value_or(std::string()), net::format_endpoint(endpoint));
   // The source of a copy keeps the old key, and must not act beside its successor.
   cluster.deny_key(read_identity(os::read_file(identity_file)));
   replace_listen_address(load_node_config(config_file).file, endpoint);

@@ -15,6 +15,7 @@
 #include "initial_records.h"
 #include "local_admin.h"
 #include "logging.h"
+#include "member_commands.h"
 #include "net/child_process.h"
 #include "net/heartbeat.h"
 #include "node.h"
@@ -59,6 +60,7 @@ class CommandLine {
     add_server_commands();
     define_agent_command(*app_.add_subcommand("agent"));
     add_admin_commands();
+    add_member_commands(app_);
     add_backup_commands();
     add_child_commands();
   }

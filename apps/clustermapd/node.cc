@@ -21,6 +21,7 @@
 #include "quarantine_file.h"
 #include "relay/relay.h"
 #include "replica/replica.h"
+#include "replica/server/member_files.h"
 #include "sandbox/embedded_module.h"
 #include "supervisor.h"
 
@@ -126,6 +127,7 @@ void run_node(const NodeConfig& config) {
   for (ChildSpecification& child : children | std::views::drop(1))
     child.required_path = relay::get_scale_out_marker(config);
   lock_node(config);
+  if (config.member_id != 0) replica::get_data_directory(config).check_not_retired();
   retry_until_released([&] { check_ports_unused(config.listen, config.member_id != 0); });
   std::filesystem::create_directory(config.run_directory);
   std::filesystem::permissions(config.run_directory, std::filesystem::perms::owner_all);

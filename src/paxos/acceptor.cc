@@ -13,6 +13,7 @@ namespace clustermap::paxos {
 Acceptor::Acceptor(const StartOptions& options, StoredState stored)
     : log_(std::move(stored.checkpoint), std::move(stored.entries)),
       state_(std::move(stored.state)),
+      is_copy_(options.disk_verdict == DiskVerdict::kCopied),
       written_index_(log_.get_last_index()) {
   advance_commit_index(options.applied_index);
   if (options.applied_index < log_.get_base_index() || get_commit_index() > log_.get_last_index()) {
@@ -24,7 +25,9 @@ Acceptor::Acceptor(const StartOptions& options, StoredState stored)
   // Release 0.4 finishes a recovery without clearing the field.
   state_.set_has_only_fetched_entries(!is_intact() && (has_only_fetched_entries() || log_.get_last_index() == 0));
   durable_ = summarize_state();
-  if (options.disk_verdict == DiskVerdict::kCurrent) return;
+  // The first write makes the host forget the reboot, so every write must record it.
+  if (options.disk_verdict == DiskVerdict::kRebooted) state_.set_is_rebooted(true);
+  if (options.disk_verdict == DiskVerdict::kCurrent || options.disk_verdict == DiskVerdict::kRebooted) return;
   if (options.disk_verdict == DiskVerdict::kBehind) state_.set_lost_data(true);
   if (is_intact() || has_lost_data() || is_founder()) schedule_write();
   state_.set_intact(false);
@@ -76,10 +79,6 @@ void Acceptor::fill_header(pb::PaxosMessage& message) const {
   *message.mutable_commit_position() = log_.get_position(get_commit_index());
   message.set_restore_hash(log_.get_restore_hash());
   message.set_lost_data(has_lost_data());
-  fill_marks(message);
-}
-
-void Acceptor::fill_marks(pb::PaxosMessage& message) const {
   *message.mutable_marks() = state_.peer_marks();
   *message.add_marks() = durable_.mark;
   *message.mutable_replaced_marks() = state_.replaced_marks();
@@ -193,8 +192,16 @@ void Acceptor::reset_log(const pb::PaxosCheckpoint& checkpoint) {
   advance_commit_index(checkpoint.position().index());
 }
 
+void Acceptor::clear_reboot() {
+  if (!is_rebooted()) return;
+  state_.clear_is_rebooted();
+  schedule_write();
+}
+
 void Acceptor::finish_recovery() {
+  clear_reboot();
   if (is_intact()) return;
+  is_copy_ = false;
   state_.set_intact(true);
   state_.set_lost_data(false);
   state_.clear_has_only_fetched_entries();
@@ -228,8 +235,8 @@ bool Acceptor::merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMa
   const pb::ProgressMark* evidence = is_ignored ? replaced_mark : &mark;
   const bool lacks_writes = evidence != nullptr && is_ahead(*evidence, *disk_mark);
   // After a restore, whatever the disk lacks belongs to an earlier history.
-  const bool is_data_lost = lacks_writes ? evidence->write_sequence() > 0 : has_lost_data();
-  const bool is_rollback = is_ahead(mark, state_.mark()) || is_data_lost != has_lost_data();
+  const bool is_data_lost = lacks_writes ? evidence->write_sequence() > 0 : state_.lost_data();
+  const bool is_rollback = is_ahead(mark, state_.mark()) || is_data_lost != state_.lost_data();
   merge_mark(*state_.mutable_mark(), *state_.mutable_replaced_marks(), mark, replaced_mark);
   if (is_rollback) record_rollback(is_data_lost);
   return is_rollback;
@@ -241,7 +248,6 @@ void Acceptor::record_rollback(bool is_data_lost) {
   state_.set_lost_data(is_data_lost);
   has_new_incarnation_ = false;
   ++incarnation_version_;
-  drop_tentative_entries();
   schedule_write();
 }
 
@@ -279,6 +285,7 @@ std::optional<Write> Acceptor::take_write() {
   }
   written_index_ = log_.get_last_index();
   write->state = state_;
+  write->has_lost_data = has_lost_data();
   unsynced_writes_.push_back(summarize_state());
   return write;
 }

@@ -31,8 +31,10 @@ class Acceptor {
   Ballot get_promised_ballot() const { return state_.promised_ballot(); }
   LogIndex get_commit_index() const { return state_.commit_index(); }
   bool is_intact() const { return state_.intact(); }
-  // A mark shows that the disk lacks synced writes of the current history, and recovery has not finished.
-  bool has_lost_data() const { return state_.lost_data(); }
+  // Recovery has not finished, and the disk is DiskVerdict::kCopied, or a mark shows that it lacks synced writes.
+  bool has_lost_data() const { return state_.lost_data() || is_copy_; }
+  // The machine has booted since the last recovery, possibly from a snapshot of all its disks.
+  bool is_rebooted() const { return state_.is_rebooted(); }
   // The log is a copy of the peers' logs, and no vote relies on this store.
   bool has_only_fetched_entries() const { return state_.has_only_fetched_entries(); }
   // A restore wrote this disk, nothing shows that the disk is outdated or a copy, and the log has not grown since.
@@ -50,7 +52,6 @@ class Acceptor {
   size_t get_unsynced_bytes() const { return appended_bytes_ - durable_.appended_bytes; }
   // Fills the fields that describe the sender, except `recovering`.
   void fill_header(pb::PaxosMessage& message) const;
-  void fill_marks(pb::PaxosMessage& message) const;
 
   void raise_promise(Ballot ballot);
   void advance_commit_index(LogIndex index);
@@ -71,12 +72,12 @@ class Acceptor {
   void reset_log(const pb::PaxosCheckpoint& checkpoint);
 
   void finish_recovery();
+  void clear_reboot();
   // A round of recovery has ended with the replies that a suspect disk needs. The second confirms the incarnation.
   void record_full_round(bool is_second_round);
   void start_incarnation();
   // The arguments are a peer's marks of this member. Returns whether they show a rollback, which needs a new recovery.
   bool merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark);
-  void record_rollback(bool is_data_lost);
   // Returns whether the peer's incarnation increased.
   bool merge_peer_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark);
 
@@ -94,6 +95,7 @@ class Acceptor {
     pb::ProgressMark mark;
   };
 
+  void record_rollback(bool is_data_lost);
   Write& schedule_write();
   WriteSummary summarize_state() const;
   void append(EntryPointer entry);
@@ -104,6 +106,7 @@ class Acceptor {
   std::deque<EntryPointer> tentative_entries_;
   size_t tentative_bytes_ = 0;
   pb::PaxosState state_;
+  bool is_copy_;  // Not stored, because the operator may adopt the copy before the next start.
   // Until start_incarnation(), the own mark stays as stored, so that writes do not hide a rollback.
   bool has_new_incarnation_ = false;
   bool has_finished_full_round_ = false;  // In this process.

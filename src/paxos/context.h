@@ -55,7 +55,8 @@ struct Context {
   std::mt19937_64 random;
   Duration now{};  // The sum of the ticks.
   bool is_recovering = true;
-  bool has_successor = false;              // This is an old copy of a moved member, which must not recover.
+  bool is_recovery_blocked = false;        // See Core::set_recovery_blocked().
+  ReadTicket log_ticket = 0;               // Of the latest Core::request_log_read().
   bool is_publication_backlogged = false;  // See Core::set_publication_backlogged().
   MemberId departing_member_id = 0;        // See Core::set_departing_member().
   Ballot elected_ballot = 0;               // As in PaxosMessage.

@@ -14,8 +14,7 @@ Core::Core(const StartOptions& options, StoredState stored)
       state_(std::in_place_type<Recovery>, context_) {}
 
 void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
-  if (get_state() == State::kHalted) return;
-  if (sender_id == context_.member_id) return handle_successor_notice(message);
+  if (get_state() == State::kHalted || sender_id == context_.member_id) return;
   if (!check_history(sender_id, message) || !merge_marks(sender_id, message)) return;
   context_.record_contact(sender_id, message);
   adopt_promise(message.promised_ballot(), message.elected_ballot());
@@ -27,12 +26,20 @@ void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
   if (message.promised_ballot() == get_ballot()) dispatch_ballot_message(sender_id, message);
 }
 
-// This changes no mark, because a peer that admits this copy would pass it to the successor as proof of a rollback.
-void Core::handle_successor_notice(const pb::PaxosMessage& message) {
-  if (message.last_position().index() == 0 || std::exchange(context_.has_successor, true)) return;
-  context_.acceptor.record_rollback(/*is_data_lost=*/true);
+void Core::restart_recovery() {
+  context_.acceptor.drop_tentative_entries();
   context_.is_recovering = true;
   state_.emplace<Recovery>(context_);
+}
+
+void Core::set_recovery_blocked(bool is_blocked) {
+  const bool was_blocked = std::exchange(context_.is_recovery_blocked, is_blocked);
+  if (is_blocked && !was_blocked && get_state() != State::kHalted) restart_recovery();
+}
+
+bool Core::is_listening() const {
+  const auto* recovery = std::get_if<Recovery>(&state_);
+  return recovery != nullptr && recovery->is_listening();
 }
 
 bool Core::check_history(MemberId sender_id, const pb::PaxosMessage& message) {
@@ -71,8 +78,7 @@ bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
     if (mark.member_id() != context_.member_id) {
       if (context_.acceptor.merge_peer_mark(mark, replaced_mark)) void_votes(mark.member_id());
     } else if (context_.acceptor.merge_own_mark(mark, replaced_mark)) {
-      context_.is_recovering = true;
-      state_.emplace<Recovery>(context_);
+      restart_recovery();
     }
   }
   if (is_sender_current) return true;
@@ -333,6 +339,7 @@ Effects Core::take_effects() {
   effects.write = context_.acceptor.take_write();
   while (delivered_index_ < get_commit_index()) effects.chosen_entries.push_back(get_entry(++delivered_index_));
   effects.confirmed_read_ticket = read_tracker_.take_confirmed_ticket();
+  effects.confirmed_log_ticket = std::max(effects.confirmed_log_ticket, effects.confirmed_read_ticket);
   return effects;
 }
 
@@ -382,14 +389,6 @@ PeerStatus Core::get_peer_status(MemberId peer_id) const {
   if (peer == context_.peers.end()) return {};
   return {context_.is_reachable(peer_id),     peer->second.is_recovering, peer->second.has_conflicting_history,
           peer->second.last_position.index(), peer->second.durable_index, peer->second.last_position.ballot()};
-}
-
-pb::PaxosMessage Core::make_mark_notice(MemberId receiver_id) const {
-  pb::PaxosMessage message;
-  message.set_recovering(true);
-  context_.acceptor.fill_marks(message);
-  if (receiver_id == context_.member_id) *message.mutable_last_position() = context_.get_log().get_last_position();
-  return message;
 }
 
 }  // namespace clustermap::paxos

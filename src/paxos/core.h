@@ -67,6 +67,18 @@ class Core {
   // Starts a linearizable read on any member. Tickets increase. The core retries until there is a quorum, in constant
   // memory; the host applies its own timeout.
   ReadTicket request_read(Urgency urgency = Urgency::kImmediate) { return read_tracker_.request_read(urgency); }
+  // As request_read(), for Effects::confirmed_log_ticket. While this member listens or its recovery is blocked, the
+  // logs of a majority confirm it without a leader.
+  ReadTicket request_log_read(Urgency urgency) { return context_.log_ticket = request_read(urgency); }
+  // While `is_blocked`, this member is in State::kRecovering. It adopts its peers' logs, and casts no vote.
+  void set_recovery_blocked(bool is_blocked);
+  // Only a bare majority has answered since this machine's reboot. The member delays its recovery, so that the host can
+  // learn of a rollback from outside the cluster and call set_recovery_blocked().
+  bool is_listening() const;
+  // The operator declares that this disk was not rolled back. Ignored unless is_listening().
+  void end_listening() {
+    if (is_listening()) context_.acceptor.clear_reboot();
+  }
 
   // The host has queued the writes that make the chosen entries up to `index` unnecessary for its restart.
   void release_entries(LogIndex index);
@@ -120,9 +132,6 @@ class Core {
   // The other members to keep connections to.
   std::vector<pb::PaxosMember> get_peers() const { return context_.get_peers(); }
   PeerStatus get_peer_status(MemberId peer_id) const;
-  // A message without a vote, from which an old copy of a member learns that its disk is outdated. Only that for this
-  // member's own copy has a log position, which shows that the copy has a successor with data.
-  pb::PaxosMessage make_mark_notice(MemberId receiver_id) const;
 
  private:
   struct Halted {};
@@ -143,7 +152,7 @@ class Core {
   void start_phase_one();
   // There is no leader, or this member is in phase 1 of a renewal.
   bool lacks_active_leader() const { return get_leader_id() == 0 || get_state() == State::kCandidate; }
-  void handle_successor_notice(const pb::PaxosMessage& message);
+  void restart_recovery();
   // The log is only a copy, of a history that has no reachable majority of voting members.
   bool may_discard_log() const;
   void halt(MemberId peer_id);

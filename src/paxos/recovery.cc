@@ -10,6 +10,8 @@ Recovery::Recovery(Context& context) : context_(context) { start_round(); }
 void Recovery::start_round() {
   nonce_ = context_.random();
   request_time_ = kDistantPast;
+  round_time_ = context_.now;
+  round_ticket_ = context_.log_ticket;
   previous_replies_ = std::exchange(replies_, {});
 }
 
@@ -104,6 +106,11 @@ bool Recovery::has_founding_majority() const {
   return has_founder && !context_.acceptor.has_lost_data() && has_majority_without_loss();
 }
 
+bool Recovery::has_intact_reply(MemberId peer_id) const {
+  const Reply* reply = find_adopted_reply(peer_id);
+  return reply != nullptr && reply->is_intact;
+}
+
 bool Recovery::has_bare_majority() const {
   if (has_founding_majority()) return true;
   if (!context_.acceptor.is_intact()) return false;
@@ -123,11 +130,35 @@ bool Recovery::poll_bare_majority() {
          std::ranges::all_of(replies_, [&](const auto& reply) { return find_adopted_reply(reply.first) != nullptr; });
 }
 
+bool Recovery::has_further_member() const {
+  return !has_majority(context_.get_configuration(), [&](MemberId voter_id) { return !has_intact_reply(voter_id); });
+}
+
+bool Recovery::is_listening() const {
+  if (phase_ != Phase::kProbing || !context_.acceptor.is_rebooted() || !context_.acceptor.is_intact()) return false;
+  return listening_start_time_ && (context_.settings.waits_for_further_member ||
+                                   context_.now - *listening_start_time_ < context_.settings.listening_time);
+}
+
+void Recovery::confirm_log_reads() {
+  const auto has_log = [&](MemberId voter_id) {
+    return voter_id == context_.member_id ? context_.acceptor.is_intact() : has_intact_reply(voter_id);
+  };
+  if (confirmed_ticket_ == context_.log_ticket || !has_majority(context_.get_configuration(), has_log)) return;
+  if (confirmed_ticket_ < round_ticket_) context_.effects.confirmed_log_ticket = confirmed_ticket_ = round_ticket_;
+  // A slower peer needs the time to answer, because its reply may end the listening.
+  if (round_ticket_ < context_.log_ticket && !context_.is_recent(round_time_)) start_round();
+}
+
+bool Recovery::poll_first_round() {
+  const bool has_replies = has_voting_majority() || has_complete_replies() || poll_bare_majority();
+  if (!listening_start_time_ && (has_replies || has_bare_majority())) listening_start_time_ = context_.now;
+  if (!context_.is_recovery_blocked && (!is_listening() || has_further_member())) return has_replies;
+  confirm_log_reads();
+  return false;
+}
+
 bool Recovery::advance_rounds() {
-  if (context_.has_successor) {
-    send_requests();  // The replies only feed the health warnings.
-    return false;
-  }
   if (phase_ == Phase::kSyncingMark) {
     // The first round makes the peers sync the mark that the next incarnation is derived from.
     if (!context_.acceptor.are_incarnations_durable()) return false;
@@ -137,7 +168,7 @@ bool Recovery::advance_rounds() {
   std::erase_if(replies_, [&](const auto& reply) {
     return !context_.is_recent(context_.peers[reply.first].reply_time) && find_adopted_reply(reply.first) == nullptr;
   });
-  if (phase_ == Phase::kProbing && (has_voting_majority() || has_complete_replies() || poll_bare_majority())) {
+  if (phase_ == Phase::kProbing && poll_first_round()) {
     if (has_voting_majority() || has_complete_replies()) context_.acceptor.record_full_round(/*is_second_round=*/false);
     context_.acceptor.start_incarnation();
     phase_ = Phase::kSyncingIncarnation;
@@ -146,8 +177,7 @@ bool Recovery::advance_rounds() {
     phase_ = Phase::kAnnouncing;
     start_round();
   }
-  const bool is_delayed = context_.now < context_.settings.restart_delay && context_.get_log().get_last_index() > 0;
-  if (phase_ == Phase::kAnnouncing && (!is_delayed || has_voting_majority())) {
+  if (phase_ == Phase::kAnnouncing) {
     // Replies from suspect members are complete only if no member lost its disk while the round collected them.
     if (has_voting_majority() || (has_complete_replies() && !has_peer_restarted())) {
       context_.acceptor.record_full_round(/*is_second_round=*/true);

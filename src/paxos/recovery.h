@@ -19,6 +19,8 @@ class Recovery {
   void void_votes(MemberId peer_id) { replies_.erase(peer_id); }
   // Sends the due messages. Returns true when this member may vote.
   bool advance_rounds();
+  // See Core::is_listening().
+  bool is_listening() const;
 
  private:
   enum class Phase { kSyncingMark, kProbing, kSyncingIncarnation, kAnnouncing };
@@ -49,15 +51,26 @@ class Recovery {
   bool has_peer_restarted() const;
   // The restored member has replied, nobody has an entry after the restore, and a majority has forgotten nothing.
   bool has_founding_majority() const;
+  bool has_intact_reply(MemberId peer_id) const;
   bool has_bare_majority() const;
   // Whether has_bare_majority() has held for the recovery timeout, and no reachable peer's log remains to be adopted.
   bool poll_bare_majority();
+  // Every majority includes an intact peer whose log is adopted, so a rollback of this disk alone has lost nothing.
+  bool has_further_member() const;
+  // Whether the first round may end. Until then this member starts no incarnation, which would hide its rollback.
+  bool poll_first_round();
+  // A round that starts after a ticket confirms it with the adopted logs of a majority.
+  void confirm_log_reads();
 
   Context& context_;
   Phase phase_ = Phase::kSyncingMark;
   uint64_t nonce_ = 0;
   Duration request_time_ = kDistantPast;
+  Duration round_time_{};
+  ReadTicket round_ticket_ = 0;  // The latest one at the start of the round.
+  ReadTicket confirmed_ticket_ = 0;
   std::optional<Duration> bare_majority_time_;
+  std::optional<Duration> listening_start_time_;
   std::map<MemberId, Reply> replies_;
   std::map<MemberId, Reply> previous_replies_;
 };

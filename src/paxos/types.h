@@ -30,9 +30,14 @@ struct Settings {
   Duration election_timeout = std::chrono::milliseconds(400);
   // How long a starting member waits for all peers before it settles for a bare majority.
   Duration recovery_timeout = std::chrono::milliseconds(2000);
-  // How long a restarted member waits before it votes without a voting majority of peers. In that time, the successor
-  // of a moved member reaches its old copy. Only parse_settings() sets it.
-  Duration restart_delay{};
+  // How long a rebooted member of a bare majority listens for subscribers that hold an epoch which it lacks. Their
+  // longest delay between two connection attempts is 3 s.
+  Duration listening_time = std::chrono::seconds(10);
+  // Such a member instead listens until a further member answers, or until Core::end_listening(). That also covers a
+  // rollback whose lost epochs no reachable subscriber holds. It is off because an honest reboot of a bare majority
+  // then needs an operator, and misses the 30 s; turn it on if the members are VMs that may be reverted to snapshots.
+  // See journal/subscribers-expose-rollbacks.md.
+  bool waits_for_further_member = false;
   // A leader whose own disk lacks an entry this long after it was chosen transfers leadership. Commits do not need that
   // disk, but the roles that run on the leader read only durable state.
   Duration max_disk_lag = std::chrono::milliseconds(1500);
@@ -55,7 +60,9 @@ struct StoredState {
 // What the host found when it compared the disk with a PaxosState::mark that it recorded elsewhere.
 enum class DiskVerdict : uint8_t {
   kCurrent,
-  kUnverified,  // The disk is a copy, or no mark was recorded.
+  kRebooted,    // Current by all evidence on the machine's disks, which may have been rolled back together.
+  kUnverified,  // No mark was recorded for this disk, or it is a copy whose source is retired.
+  kCopied,      // A copy whose source may still run. It counts as lost data for as long as the host reports this.
   kBehind,
 };
 
@@ -77,6 +84,9 @@ struct Write {
   std::optional<pb::PaxosCheckpoint> checkpoint;  // Store it, and delete the entries at and before its index.
   std::vector<EntryPointer> entries;
   pb::PaxosState state;
+  // The host must not record `state.mark` outside the store. What it has recorded describes the lost disk, which is
+  // trusted again if it comes back before recovery ends.
+  bool has_lost_data = false;
 };
 
 struct OutgoingMessage {
@@ -95,6 +105,8 @@ struct Effects {
   std::vector<EntryPointer> chosen_entries;
   // For every ticket up to this one, all entries chosen before its request_read() have now been delivered.
   std::optional<ReadTicket> confirmed_read_ticket;
+  // For every ticket up to this one, all entries chosen before its request_log_read() are now in the log.
+  std::optional<ReadTicket> confirmed_log_ticket;
   // Fetch a snapshot from this peer, which need not be the leader. Repeated while the need lasts; ignore it during a
   // transfer.
   std::optional<MemberId> snapshot_source_id;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/generation.h"
 #include "base/revocation.h"
 #include "base/system_keys.h"
 #include "protocol/past_epoch.h"
@@ -77,10 +78,17 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
 }
 
 std::unique_ptr<paxos::Core> Node::start_core() {
+  using enum paxos::DiskVerdict;
+  paxos::DiskVerdict disk_verdict = options_.disk_verdict;
+  // The rules for copies and reboots start with the first generation.
+  if (!has_generation(store_.get_sealed_state().records)) {
+    if (disk_verdict == kCopied) disk_verdict = kUnverified;
+    if (disk_verdict == kRebooted) disk_verdict = kCurrent;
+  }
   const paxos::StartOptions start_options{.member_id = options_.member_id,
                                           .seed_configuration = options_.seed_configuration,
                                           .applied_index = store_.get_state().applied_index(),
-                                          .disk_verdict = options_.disk_verdict,
+                                          .disk_verdict = disk_verdict,
                                           .random_seed = options_.random_seed,
                                           .settings = options_.settings.paxos};
   paxos::StoredState stored = log_store_.load_state();

@@ -18,7 +18,7 @@ Settings parse_settings(const NodeConfig& config) {
   take_duration("busy_poll_ms", settings.busy_poll_time, 0, 100);
   take_duration("result_timeout_ms", settings.result_timeout, 100, 600'000);
   take_duration("election_timeout_ms", settings.paxos.election_timeout, 200, 60'000);
-  settings.paxos.restart_delay = std::chrono::seconds(1);
+  take_number("wait_for_further_member", settings.paxos.waits_for_further_member, 0, 1);
   settings.page_time_limit = std::chrono::milliseconds(20);
   take_number("retained_log_bytes", settings.paxos.retained_bytes, 0, 1LL << 32);
   take_number("retained_results", settings.retention.result_count, 1, kUnlimited);

@@ -9,6 +9,7 @@
 
 #include "base/encoding.h"
 #include "net/event_loop.h"
+#include "store/store_location.h"
 
 namespace clustermap::store {
 namespace {
@@ -40,18 +41,22 @@ bool has_unreadable_block(const fs::path& path) {
   return true;
 }
 
-}  // namespace
-
-void copy_store(const fs::path& source, const fs::path& destination) {
+void copy_files(const fs::path& source, const fs::path& destination, fs::copy_options table_file_options) {
   fs::create_directory(destination);
   for (const fs::path& file : fs::directory_iterator(source)) {
     fs::copy(file, destination / file.filename(),
-             file.extension() == ".sst" ? fs::copy_options::create_hard_links : fs::copy_options::none);
+             file.extension() == ".sst" ? table_file_options : fs::copy_options::none);
     // RocksDB takes existing files for durable. It would replace an empty IDENTITY, which makes the store suspect.
     os::File(destination / file.filename(), O_RDONLY).sync_to_disk();
   }
   os::File(destination, O_RDONLY | O_DIRECTORY).sync_to_disk();
   os::sync_parent_directory(destination);
+}
+
+}  // namespace
+
+void copy_store(const fs::path& source, const fs::path& destination) {
+  copy_files(source, destination, fs::copy_options::create_hard_links);
 }
 
 DataDirectory::DataDirectory(fs::path path, const fs::path& progress_file, std::string memory_file_prefix)
@@ -60,7 +65,74 @@ DataDirectory::DataDirectory(fs::path path, const fs::path& progress_file, std::
       epoch_file_(progress_file.parent_path() / "epoch.bin", kNumberBytes),
       memory_file_prefix_(std::move(memory_file_prefix)) {}
 
-std::unique_ptr<RocksTables> DataDirectory::open_tables() const {
+void DataDirectory::check_store_exists() const {
+  if (read_store_identity().empty()) throw std::runtime_error(path_.string() + " has no store");
+}
+
+void DataDirectory::check_not_retired() const {
+  if (!read_store_location(get_store_path()).is_retired()) return;
+  throw std::runtime_error(
+      fmt::format("{} was retired by `clustermapd member export`; start its copy instead, or run `clustermapd member "
+                  "adopt` here if no copy will ever run again",
+                  get_store_path().string()));
+}
+
+// Either file suffices, so that damage to one of them loses nothing.
+bool DataDirectory::is_original() const {
+  const std::string identity = read_store_identity();
+  const pb::StoreLocation location = read_store_location(get_store_path());
+  return !identity.empty() && !location.is_retired() &&
+         (location.identity() == identity || mark_file_.read_contents().store_identity == identity);
+}
+
+void DataDirectory::disown_recorded_mark(std::string_view min_mark) {
+  const std::string mark = std::max({read_recorded_mark(), std::string(min_mark), std::string(kMarkBytes, '\0')});
+  mark_file_.write_contents(std::string(ProgressFile::kIdentityBytes, '\0'), mark);
+}
+
+void DataDirectory::check_exportable() const {
+  check_store_exists();
+  check_not_retired();
+  if (!is_original()) {
+    throw std::runtime_error(fmt::format(
+        "{} is a copy; start the member and let it recover, or run `clustermapd member adopt` if its source is gone",
+        get_store_path().string()));
+  }
+}
+
+void DataDirectory::export_store(const fs::path& destination, int64_t expiry_time_ms) {
+  check_exportable();
+  pb::StoreLocation exported;
+  exported.mutable_permit()->set_expiry_time_ms(expiry_time_ms);
+  exported.mutable_permit()->set_sync_position(std::max(read_recorded_mark(), read_memory_mark(read_store_identity())));
+  copy_files(get_store_path(), destination, fs::copy_options::none);
+  pb::StoreLocation retired;
+  retired.set_is_retired(true);
+  write_store_location(get_store_path(), retired);
+  disown_recorded_mark();
+  write_store_location(destination, exported);
+}
+
+bool DataDirectory::adopt_store() {
+  check_store_exists();
+  if (is_original()) return false;
+  disown_recorded_mark(read_store_location(get_store_path()).permit().sync_position());
+  record_store_identity(get_store_path(), read_store_identity());
+  return true;
+}
+
+std::unique_ptr<RocksTables> DataDirectory::open_tables() {
+  check_not_retired();
+  const pb::StoreLocation location = read_store_location(get_store_path());
+  if (location.has_permit() && net::get_unix_time_ms() < location.permit().expiry_time_ms()) adopt_store();
+  std::unique_ptr<RocksTables> tables = open_or_salvage_tables();
+  // RocksDB syncs only its own directory, so a power loss could remove a new store with all its votes.
+  os::sync_parent_directory(get_store_path());
+  os::sync_parent_directory(path_);
+  return tables;
+}
+
+std::unique_ptr<RocksTables> DataDirectory::open_or_salvage_tables() const {
   using Mode = RocksTables::Mode;
   try {
     return std::make_unique<RocksTables>(get_store_path(), Mode::kReadWrite);
@@ -68,7 +140,9 @@ std::unique_ptr<RocksTables> DataDirectory::open_tables() const {
     spdlog::error("store_corrupt error={}", error.what());
   }
   // The readable part matters when a power loss has damaged the end of every member's write-ahead log.
+  const bool was_original = is_original();
   copy_store(archive_store(), get_store_path());
+  if (was_original) record_store_identity(get_store_path(), read_store_identity());
   try {
     return std::make_unique<RocksTables>(get_store_path(), Mode::kSalvage);
   } catch (const CorruptionError& error) {
@@ -111,6 +185,7 @@ std::string DataDirectory::read_store_identity() const {
   const fs::path file = get_store_path() / "IDENTITY";
   struct statx status{};
   if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    if (errno == ENOENT) return {};
     throw std::system_error(errno, std::generic_category(), file);
   }
   return encode_number(status.stx_ino) + encode_number(status.stx_btime.tv_sec) +
@@ -128,6 +203,10 @@ ProgressFile DataDirectory::make_memory_file(std::string_view store_identity) co
 
 std::string DataDirectory::read_recorded_mark() const { return mark_file_.read_contents().value; }
 
+std::string DataDirectory::read_memory_mark(std::string_view store_identity) const {
+  return memory_file_prefix_.empty() ? "" : make_memory_file(store_identity).read_contents().value;
+}
+
 EpochNumber DataDirectory::read_recorded_epoch() const {
   const ProgressFile::Contents recorded = epoch_file_.read_contents();
   return recorded.store_identity == read_store_identity() ? decode_number(recorded.value) : 0;
@@ -136,14 +215,18 @@ EpochNumber DataDirectory::read_recorded_epoch() const {
 paxos::DiskVerdict DataDirectory::check_store(std::string_view stored_mark, EpochNumber stored_epoch) const {
   using enum paxos::DiskVerdict;
   const ProgressFile::Contents recorded = mark_file_.read_contents();
-  if (recorded.value > stored_mark) return kBehind;
   const std::string identity = read_store_identity();
-  if (!memory_file_prefix_.empty() && make_memory_file(identity).read_contents().value > stored_mark) return kBehind;
+  const std::string memory_mark = read_memory_mark(identity);
+  if (std::max(recorded.value, memory_mark) > stored_mark) return kBehind;
+  if (!is_original()) return stored_mark == std::string(kMarkBytes, '\0') ? kUnverified : kCopied;
   // A store that lacks only an epoch has all its votes, but must not serve the older epoch.
-  return recorded.store_identity == identity && read_recorded_epoch() <= stored_epoch ? kCurrent : kUnverified;
+  if (recorded.store_identity != identity || read_recorded_epoch() > stored_epoch) return kUnverified;
+  return memory_mark.empty() && !memory_file_prefix_.empty() ? kRebooted : kCurrent;
 }
 
 void DataDirectory::record_progress(std::string_view mark) {
+  if (!has_recorded_location_) record_store_identity(get_store_path(), get_store_identity());
+  has_recorded_location_ = true;
   mark_file_.write_contents(get_store_identity(), mark);
   if (memory_file_prefix_.empty()) return;
   if (!memory_file_) memory_file_ = make_memory_file(get_store_identity());

@@ -8,6 +8,7 @@
 namespace clustermap::store {
 
 inline constexpr std::string_view kCountersFileName = "counters.bin";
+inline constexpr std::string_view kProgressFileName = "progress.bin";
 
 // Copies a closed store durably. Its table files are immutable, so they become hard links.
 void copy_store(const std::filesystem::path& source, const std::filesystem::path& destination);
@@ -24,8 +25,21 @@ class DataDirectory {
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_store_path() const { return path_ / "store"; }
 
-  // Opens the store for writing. A damaged store is archived and replaced with its readable part or an empty one.
-  std::unique_ptr<RocksTables> open_tables() const;
+  // Throws std::runtime_error if the store was exported.
+  void check_not_retired() const;
+  // Throws std::runtime_error if the store is absent, retired or a copy.
+  void check_exportable() const;
+  // Copies the closed store to `destination`, a directory that does not exist yet, and retires this one. Only then does
+  // the copy get a permit, with which one start before `expiry_time_ms` does not count it as lost data.
+  // Starts with check_exportable().
+  void export_store(const std::filesystem::path& destination, int64_t expiry_time_ms);
+  // Makes the closed store the member's only one, whether it is a copy or retired. It still needs a full recovery.
+  // Returns false, and changes nothing, if it is neither. Throws std::runtime_error if it is absent.
+  bool adopt_store();
+
+  // Opens the store for writing, and consumes the permit of an export. A damaged store is archived and replaced with
+  // its readable part or an empty one.
+  std::unique_ptr<RocksTables> open_tables();
   // Renames the closed store to `PREFIX-TIME` in this directory and returns that path.
   std::filesystem::path archive_store(std::string_view prefix = kDamagedPrefix) const;
   std::vector<std::string> list_damaged_stores() const;
@@ -55,13 +69,23 @@ class DataDirectory {
  private:
   static constexpr std::string_view kDamagedPrefix = "damaged";
 
+  void check_store_exists() const;
+  // The store is where it was created or adopted, so no other machine has its votes.
+  bool is_original() const;
+  std::unique_ptr<RocksTables> open_or_salvage_tables() const;
+  // Keeps the recorded mark, or raises it to `min_mark`, as that of an unknown store.
+  void disown_recorded_mark(std::string_view min_mark = {});
+  // Empty if the store is absent.
   std::string read_store_identity() const;
   const std::string& get_store_identity();
   ProgressFile make_memory_file(std::string_view store_identity) const;
+  // Empty after a reboot.
+  std::string read_memory_mark(std::string_view store_identity) const;
 
   std::filesystem::path path_;
   ProgressFile mark_file_;
   ProgressFile epoch_file_;
+  bool has_recorded_location_ = false;
   bool has_written_epoch_ = false;
   bool has_logged_epoch_failure_ = false;
   std::string memory_file_prefix_;  // Cleared after a failed write.

@@ -12,9 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kMaxSyncDeferral = 10ms;
 constexpr auto kMaintenanceInterval = 1s;
-constexpr size_t kScrubbedBytesPerInterval = 4 << 20;
 constexpr size_t kFilteredKeysPerInterval = 250'000;
-constexpr auto kScrubPause = 1h;
 // Progress without an fsync only frees memory, so it is reported after this many bytes.
 constexpr size_t kMaxUnreportedBytes = 256 << 10;
 
@@ -162,7 +160,7 @@ void DiskDatabase::run_maintenance() {
       run_until_failure([&] {
         for (const auto& [table, mutation] : discards) tables_->discard_range(mutation);
         request_filter_.continue_rebuild(*tables_, kFilteredKeysPerInterval);
-        scrub_next_rows();
+        scrubber_.continue_scrub(*tables_, Clock::now());
       });
     } else if (directory_.accepts_writes()) {
       return handlers_.on_writable();
@@ -183,23 +181,6 @@ void DiskDatabase::measure_directory() {
   statistics_.size_bytes = size_bytes;
   statistics_.available_bytes = error ? std::nullopt : std::optional(available_bytes);
   statistics_.damaged_stores = std::move(damaged_stores);
-}
-
-// RocksDB verifies the checksum of every block that it reads.
-void DiskDatabase::scrub_next_rows() {
-  if (Clock::now() < next_scrub_time_) return;
-  size_t scrubbed_bytes = 0;
-  for (; scrubbed_table_ < kTableCount; ++scrubbed_table_) {
-    tables_->scan_rows(static_cast<Table>(scrubbed_table_), std::exchange(next_scrubbed_key_, {}),
-                       Direction::kAscending, [&](std::string_view key, std::string_view value) {
-                         if (scrubbed_bytes >= kScrubbedBytesPerInterval) next_scrubbed_key_ = key;
-                         scrubbed_bytes += key.size() + value.size();
-                         return next_scrubbed_key_.empty();
-                       });
-    if (!next_scrubbed_key_.empty()) return;
-  }
-  scrubbed_table_ = 0;
-  next_scrub_time_ = Clock::now() + kScrubPause;
 }
 
 }  // namespace clustermap::store

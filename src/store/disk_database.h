@@ -7,11 +7,12 @@
 
 #include "store/data_directory.h"
 #include "store/request_filter.h"
+#include "store/scrubber.h"
 
 namespace clustermap::store {
 
 // The Database of a real member. One thread writes and syncs: all batches that arrive during one fsync share the next.
-// Another deletes trimmed files and reads all rows in the background to find corruption.
+// Another deletes trimmed files and runs the Scrubber.
 class DiskDatabase final : public Database {
  public:
   // Called from the database's threads.
@@ -79,7 +80,6 @@ class DiskDatabase final : public Database {
   void sync_writes(UnsyncedWork work);
   void run_maintenance();
   void measure_directory();
-  void scrub_next_rows();
 
   DataDirectory directory_;
   CountersFile counters_file_{directory_.get_counters_file()};
@@ -100,9 +100,7 @@ class DiskDatabase final : public Database {
   bool has_failed_ = false;
   bool is_stopping_ = false;
 
-  size_t scrubbed_table_ = 0;
-  std::string next_scrubbed_key_;
-  Clock::time_point next_scrub_time_;
+  Scrubber scrubber_{directory_.get_store_path()};
 
   std::jthread writer_thread_;
   std::jthread maintenance_thread_;

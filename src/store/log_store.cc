@@ -50,8 +50,7 @@ void LogStore::write_state(const paxos::Write& write) {
     last_index_ = entry->index();
   }
   buffer_.put_row(Table::kState, kStateKey, write.state.SerializeAsString());
-  // The recorded mark keeps describing the lost disk, which is trusted again if it comes back before recovery ends.
-  if (!write.state.lost_data()) buffer_.set_progress_mark(encode_mark(write.state.mark()));
+  if (!write.has_lost_data) buffer_.set_progress_mark(encode_mark(write.state.mark()));
 }
 
 std::string read_progress_mark(const Database& database) { return encode_mark(read_paxos_state(database).mark()); }

@@ -6,6 +6,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/perf_level.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -281,6 +282,28 @@ void RocksTables::discard_range(const Mutation& mutation) {
 
 void RocksTables::set_first_retained_block(uint64_t block_number) {
   state_->filter.first_retained_block = block_number;
+}
+
+void RocksTables::flush_memtables() {
+  for (const auto& handle : state_->handles) check_status(state_->database->Flush({}, handle.get()));
+}
+
+std::vector<std::filesystem::path> RocksTables::list_table_files() const {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  state_->database->GetLiveFilesMetaData(&files);
+  std::vector<std::filesystem::path> paths;
+  paths.reserve(files.size());
+  for (const auto& file : files) paths.push_back(std::filesystem::path(file.directory) / file.relative_filename);
+  return paths;
+}
+
+void RocksTables::verify_table_file(const std::filesystem::path& path) const {
+  rocksdb::Options options;
+  options.env = state_->environment.get();
+  rocksdb::SstFileReader reader(options);
+  rocksdb::Status status = reader.Open(path);
+  if (status.ok()) status = reader.VerifyChecksum();
+  if (!status.ok() && std::ranges::count(list_table_files(), path) > 0) check_status(status);
 }
 
 }  // namespace clustermap::store

@@ -33,6 +33,11 @@ class RocksTables {
   void discard_range(const Mutation& mutation);
   // As WriteBatch::first_retained_block.
   void set_first_retained_block(uint64_t block_number);
+  // Writes the rows that only the write-ahead log holds to table files.
+  void flush_memtables();
+  std::vector<std::filesystem::path> list_table_files() const;
+  // Verifies the checksum of every block, without the block cache. Ignores a file that is no longer in use.
+  void verify_table_file(const std::filesystem::path& path) const;
 
  private:
   struct State;

@@ -28,8 +28,7 @@ MemberId parse_member_name(std::string_view certificate_name) {
 
 HandshakeListener::HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config,
                                      PeerCheck check_peer, AcceptHandler on_accept)
-    : tls_context_(tls_context),
-      config_(config),
+    : config_(config),
       check_peer_(std::move(check_peer)),
       on_accept_(std::move(on_accept)),
       expiry_timer_(loop),
@@ -115,9 +114,7 @@ Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIde
                  fmt::format("cluster_id is '{:.64}', expected '{}'", hello.cluster_id(), config_.cluster_id)};
   }
   const MemberId member_id = parse_member_name(peer.name);
-  // A certificate with this member's id and another key belongs to its successor; see OldCopyNotifier.
-  const bool is_own = member_id == config_.member_id && peer.key_sha256 == tls_context_.get_own_identity().key_sha256;
-  const bool is_peer = hello.role() == pb::ROLE_REPLICA && member_id != 0 && !is_own;
+  const bool is_peer = hello.role() == pb::ROLE_REPLICA && member_id != 0 && member_id != config_.member_id;
   const bool is_local_role = is_local && hello.role() != pb::ROLE_REPLICA && pb::ProcessRole_IsValid(hello.role());
   if (is_peer || is_local_role) return check_peer_(peer);
   if (hello.role() == pb::ROLE_RELAY) {

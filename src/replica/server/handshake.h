@@ -49,7 +49,6 @@ class HandshakeListener {
   void handle_hello(std::list<Handshake>::iterator handshake, std::string_view payload);
   Status check_hello(const pb::Hello& hello, const net::PeerIdentity& peer, bool is_local) const;
 
-  net::TlsContext& tls_context_;
   const NodeConfig& config_;
   PeerCheck check_peer_;
   AcceptHandler on_accept_;

@@ -10,8 +10,6 @@
 namespace clustermap::replica {
 namespace {
 
-// Restarted members normally have a quorum by then. A longer refusal would end stale service in an outage.
-constexpr std::chrono::seconds kRefusalTimeout{10};
 constexpr size_t kMaxObsoleteBytes = 4 << 20;
 
 std::string read_contents(const std::filesystem::path& path) try {
@@ -56,11 +54,7 @@ std::optional<pb::StoredEpoch> recover_epoch(EpochState& state, const pb::EpochD
 }  // namespace
 
 PublishedEpochFile::PublishedEpochFile(net::EventLoop& loop, const NodeConfig& config, Node& node, RoleService& roles)
-    : path_(config.file.parent_path() / "published.bin"),
-      node_(node),
-      refusal_deadline_(net::Clock::now() + kRefusalTimeout),
-      writer_thread_(loop),
-      sync_thread_(loop) {
+    : path_(config.file.parent_path() / "published.bin"), node_(node), writer_thread_(loop), sync_thread_(loop) {
   const std::string contents = read_contents(path_);
   std::string_view rest = contents;
   EpochState state = node.get_published_state();
@@ -151,7 +145,7 @@ void PublishedEpochFile::check_result(const std::string& error) {
 }
 
 EpochNumber PublishedEpochFile::get_lost_epoch() const {
-  if (records_.empty() || net::Clock::now() >= refusal_deadline_) return 0;
+  if (records_.empty()) return 0;
   const EpochNumber epoch = records_.back().epoch;
   return epoch > node_.get_published_state(Stage::kChosen).epoch ? epoch : EpochNumber{};
 }

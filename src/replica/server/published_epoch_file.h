@@ -17,7 +17,7 @@ class PublishedEpochFile {
   void record_snapshot();
   // Call it after each flush of the Node.
   void drop_synced_deltas();
-  // An epoch that an earlier process has published and that the Node lacks, or 0. Always 0 from 10 s after the start.
+  // An epoch that an earlier process has published and that the Node lacks, or 0.
   EpochNumber get_lost_epoch() const;
 
  private:
@@ -33,7 +33,6 @@ class PublishedEpochFile {
 
   const std::filesystem::path path_;
   const Node& node_;
-  const net::Clock::time_point refusal_deadline_;
   std::deque<Record> records_;  // Of the epochs that the store has not synced.
   size_t record_bytes_ = 0;
   size_t unwritten_count_ = 0;        // Of the last `records_`.

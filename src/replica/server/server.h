@@ -3,7 +3,6 @@
 #include <future>
 
 #include "replica/server/free_space_monitor.h"
-#include "replica/server/old_copy_notifier.h"
 #include "replica/server/published_epoch_file.h"
 #include "replica/server/revocations.h"
 #include "replica/server/role_service.h"
@@ -88,7 +87,6 @@ class Server final : private Host {
   const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);
   WorkerClient worker_;
   PeerNetwork peers_;
-  OldCopyNotifier old_copy_notifier_{loop_, tls_context_, config_, node_.get_core(), check_peer_};
   RevocationGate revocation_gate_{config_.member_id, node_, *this, peers_, revocations_};
   RoleService roles_;
   PublishedEpochFile published_epoch_file_{loop_, config_, node_, roles_};

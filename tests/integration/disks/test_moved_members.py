@@ -1,11 +1,12 @@
-"""The machines from which members were copied start again, although the runbook disables them."""
+"""Members move by `member export` or by a plain copy, and the machines that they left start again."""
 
 import copy
 import shutil
+import subprocess
 
 import pytest
 
-from harness import wait_until
+from harness import BINARY_DIRECTORY, wait_until
 from harness.cluster import MEMBER_PORT_COUNT
 from harness.known_issues import is_reached_within
 from harness.replica_connection import (
@@ -19,8 +20,26 @@ from harness.replica_connection import (
 SUSPECT_FIELD = "suspect=true"
 
 
-def copy_members(cluster, members):
-    """Returns the stopped sources, which the cluster kills at its end."""
+def copy_directory(source, directory):
+    shutil.copytree(source.directory, directory, ignore=shutil.ignore_patterns("run"))
+
+
+def export_directory(source, directory):
+    source.cluster.run_program("member", "export", "--config", source.config_file, directory)
+
+
+def adopt_store(member):
+    return member.cluster.run_program("member", "adopt", "--config", member.config_file)
+
+
+def run_failing_program(*arguments):
+    result = subprocess.run([BINARY_DIRECTORY / "clustermapd", *arguments], capture_output=True, text=True, timeout=30)
+    assert result.returncode == 1, result
+    return result.stderr
+
+
+def move_members(cluster, members, transfer_directory):
+    """Gives `members` new addresses. Returns their stopped sources, which the cluster kills at its end."""
     sources = []
     for member in members:
         member.terminate()
@@ -28,7 +47,7 @@ def copy_members(cluster, members):
         source.directory = member.directory.rename(cluster.directory / f"source-{member.id}")
         source.config_file = source.directory / "config.toml"
         source.log_file = source.directory.with_suffix(".log")
-        shutil.copytree(source.directory, member.directory, ignore=shutil.ignore_patterns("run"))
+        transfer_directory(source, member.directory)
         sources.append(source)
     cluster.relays += sources
     for member in members:
@@ -39,132 +58,165 @@ def copy_members(cluster, members):
     return sources
 
 
-def move_by_copy(cluster, members):
-    sources = copy_members(cluster, members)
+def start_moved_members(cluster, members):
     leader = cluster.start()
     for member in members:
         target, body = f"/v1/members/{member.id}", {"address": member.address}
         wait_until(lambda: leader.send_request("POST", target, body).status == 200, f"the update of member {member.id}")
-    return sources
 
 
-@pytest.mark.parametrize("groups", [[[0, 1, 2]], [[0, 1]], [[0], [1]]], ids=["all", "majority", "one_at_a_time"])
-def test_old_copies_neither_serve_nor_disturb_their_successors(create_cluster, groups):
-    cluster = create_cluster(member_count=3)
-    create_daemons(cluster, [0])
-    cluster.wait_for_convergence()
-    sources = [source for group in groups for source in move_by_copy(cluster, [cluster.members[i] for i in group])][:2]
+def check_data_is_lost(members):
+    for member in members:
+        wait_for_warning(member, "data_lost")
+    for member in members:
+        assert wait_until(lambda: member.send_command(make_daemon_command(9)), "an answer").status == 503
+
+
+@pytest.fixture
+def create_filled_cluster(create_cluster):
+    def create(member_count=3):
+        cluster = create_cluster(member_count=member_count)
+        create_daemons(cluster, [0])
+        cluster.wait_for_convergence()
+        return cluster
+
+    return create
+
+
+@pytest.mark.parametrize(("member_count", "moved_count"), [(1, 1), (3, 2), (3, 3)])
+def test_exported_members_continue_and_their_sources_never_start(create_filled_cluster, member_count, moved_count):
+    cluster = create_filled_cluster(member_count)
+    moved_members = cluster.members[:moved_count]
+    sources = move_members(cluster, moved_members, export_directory)
+    start_moved_members(cluster, moved_members)
     create_daemons(cluster, [1])
-    log_sizes = [member.log_file.stat().st_size for member in cluster.members]
+    assert list_daemon_ids(cluster.wait_for_leader()) == [0, 1]
+    assert all(SUSPECT_FIELD in member.log_file.read_text() for member in moved_members)
 
+    cluster.kill_nodes()
     for source in sources:
-        source.start()
-    for source in sources:
-        wait_for_warning(source, "disk_suspect")
-        assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
-    create_daemons(cluster, [2])
-    cluster.wait_for_convergence()
-    for member, log_size in zip(cluster.members, log_sizes):
-        assert list_daemon_ids(member) == [0, 1, 2]
-        log = member.log_file.read_text()
-        assert SUSPECT_FIELD in log[:log_size] and SUSPECT_FIELD not in log[log_size:]
+        source.delete_memory_files()
+        assert "was retired" in run_failing_program("run", "--config", source.config_file)
 
-    # The old copies remember it without their successors.
-    cluster.kill_nodes([*cluster.members, *sources])
-    for source in sources:
-        source.start()
-        assert wait_until(lambda: read_replica_status(source), "a status").suspect
+
+def test_export_starts_once(create_filled_cluster, tmp_path):
+    cluster = create_filled_cluster(member_count=1)
+    (member,) = cluster.members
+    (source,) = move_members(cluster, [member], export_directory)
+    assert "was retired" in run_failing_program("member", "export", "--config", source.config_file, tmp_path / "again")
+    assert not (tmp_path / "again").exists()
+    cluster.start()
+    member.terminate()
+    copy_directory(member, tmp_path / "second")
+    member.directory.rename(tmp_path / "first")
+    (tmp_path / "second").rename(member.directory)
+    member.start()
+    check_data_is_lost([member])
+
+
+def test_refused_export_leaves_the_member_usable(create_filled_cluster, tmp_path):
+    cluster = create_filled_cluster(member_count=1)
+    (member,) = cluster.members
+    arguments = ["member", "export", "--config", member.config_file]
+    assert "already running" in run_failing_program(*arguments, tmp_path / "export")
+    member.terminate()
+    assert "is not empty" in run_failing_program(*arguments, cluster.directory)
+    assert "inside the member's directory" in run_failing_program(*arguments, member.directory / "export")
+    assert "neither a copy nor retired" in adopt_store(member)
+    assert list_daemon_ids(cluster.start()) == [0]
+
+
+def test_retired_source_starts_after_an_adoption(create_filled_cluster, tmp_path):
+    cluster = create_filled_cluster(member_count=1)
+    (member,) = cluster.members
+    member.terminate()
+    export_directory(member, tmp_path / "export")
+    shutil.rmtree(tmp_path / "export")
+    adopt_store(member)
+    assert list_daemon_ids(cluster.start()) == [0]
 
 
 @pytest.mark.parametrize("member_count", [1, 3])
-def test_old_copies_that_all_start_at_once_are_stopped(create_cluster, member_count):
-    cluster = create_cluster(member_count=member_count)
-    create_daemons(cluster, [0])
-    cluster.wait_for_convergence()
-    sources = move_by_copy(cluster, cluster.members)
+def test_plain_copies_take_no_write_so_their_sources_may_continue(create_filled_cluster, member_count):
+    cluster = create_filled_cluster(member_count)
+    sources = move_members(cluster, cluster.members, copy_directory)
+    for member in cluster.members:
+        member.start()
+    check_data_is_lost(cluster.members)
+    cluster.kill_nodes()
     for source in sources:
         source.start()
-    for source in sources:
-        wait_for_warning(source, "disk_suspect")
-        assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
-    create_daemons(cluster, [1])
+    assert cluster.wait_for_leader(sources).send_command(make_daemon_command(1)).status == 200
+    # The first start has not made them originals.
+    for member in cluster.members:
+        member.start()
+    check_data_is_lost(cluster.members)
 
 
-@pytest.mark.parametrize("has_source_quorum", [False, True], ids=["simultaneously", "sources_first"])
-def test_successors_stop_old_copies_that_started_no_later(create_cluster, has_source_quorum):
-    cluster = create_cluster(member_count=3)
-    create_daemons(cluster, [0])
-    cluster.wait_for_convergence()
-    sources = copy_members(cluster, cluster.members)
-    for source in sources:
-        source.start()
-    if has_source_quorum:
-        wait_until(lambda: all(read_replica_status(source).quorum for source in sources), "a quorum of the sources")
-    cluster.start()
-    for source in sources:
-        wait_for_warning(source, "data_lost")
-        assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
+def test_plain_copies_take_writes_after_an_adoption(create_filled_cluster):
+    cluster = create_filled_cluster()
+    moved_members = cluster.members[:2]
+    move_members(cluster, moved_members, copy_directory)
+    for member in moved_members:
+        member.start()
+    check_data_is_lost(moved_members)
+    for member in moved_members:
+        member.terminate()
+        assert "is adopted" in adopt_store(member)
+    start_moved_members(cluster, moved_members)
     create_daemons(cluster, [1])
     assert list_daemon_ids(cluster.wait_for_leader()) == [0, 1]
 
 
-def test_old_copy_does_not_recover_from_the_other_old_copies(create_cluster):
-    cluster = create_cluster(member_count=3)
-    create_daemons(cluster, [0])
-    cluster.wait_for_convergence()
-    sources = copy_members(cluster, cluster.members)
-    for source in sources:
-        source.start()
-    cluster.wait_for_leader(sources)
-    for member, source in zip(cluster.members, sources):
-        member.start()
-        wait_until(lambda: SUSPECT_FIELD in source.log_file.read_text(), f"the notice to source {source.id}")
-        assert not is_reached_within(lambda: not read_replica_status(source).suspect, timeout_s=1)
+def test_adopted_copy_does_not_vote_with_a_bare_majority(create_filled_cluster, tmp_path):
+    """The copy lacks daemon 1, which only its source and member 1 have."""
+    cluster = create_filled_cluster()
+    holder, copied, lagging = cluster.members
+    cluster.kill_nodes([copied, lagging])
+    copy_directory(copied, tmp_path / "copy")
+    copied.start()
     create_daemons(cluster, [1])
-    for source in sources:
-        assert source.send_command(make_daemon_command(9)).status == 503
-
-
-def test_member_that_admits_old_copies_does_not_make_their_successors_suspect(create_cluster):
-    cluster = create_cluster(member_count=3)
-    create_daemons(cluster, [0])
-    cluster.wait_for_convergence()
-    unmoved, *successors = cluster.members
-    sources = move_by_copy(cluster, successors)
-    unmoved.terminate()
-    (unmoved.directory / "denied_keys.txt").unlink()
-    log_sizes = [member.log_file.stat().st_size for member in successors]
-    for source in sources:
-        source.start()
-    for member in successors:
-        wait_until(lambda: member.log_file.read_text().count("old_copy_found") >= len(sources), "the notices")
-    for source in sources:
-        wait_for_warning(source, "data_lost")
-    unmoved.start()
-    wait_until(lambda: read_replica_status(unmoved), "a status of the unmoved member")
-    assert not is_reached_within(
-        lambda: any(SUSPECT_FIELD in member.log_file.read_text()[size:] for member, size in zip(successors, log_sizes)),
-        timeout_s=2,
-    )
-    cluster.kill_nodes(sources)
-    create_daemons(cluster, [1])
-
-
-def test_majority_without_the_deny_list_refuses_an_old_copy_that_no_notice_reaches(create_cluster):
-    cluster = create_cluster(member_count=3)
-    create_daemons(cluster, [0])
-    cluster.wait_for_convergence()
-    successor, *unmoved_members = cluster.members
-    (source,) = move_by_copy(cluster, [successor])
     cluster.kill_nodes()
+    shutil.rmtree(copied.directory)
+    (tmp_path / "copy").rename(copied.directory)
+    copied.delete_memory_files()
+    adopt_store(copied)
+    for member in (copied, lagging):
+        member.start()
+    wait_for_warning(copied, "disk_suspect")
+    assert not is_reached_within(lambda: read_replica_status(lagging).quorum, timeout_s=4)
+    holder.start()
+    assert list_daemon_ids(cluster.wait_for_leader()) == [0, 1]
+
+
+def test_sources_of_members_that_were_copied_one_at_a_time_form_no_quorum(create_filled_cluster):
+    cluster = create_filled_cluster()
+    sources = []
     for member in cluster.members:
-        (member.directory / "former_addresses.txt").unlink()
+        sources += move_members(cluster, [member], copy_directory)
+        start_moved_members(cluster, [member])
+    log_sizes = [member.log_file.stat().st_size for member in cluster.members]
+    for source in sources:
+        source.start()
+    check_data_is_lost(sources[:1])
+    assert not is_reached_within(lambda: any(read_replica_status(source).quorum for source in sources), timeout_s=4)
+    create_daemons(cluster, [1])
+    for member, log_size in zip(cluster.members, log_sizes):
+        assert SUSPECT_FIELD not in member.log_file.read_text()[log_size:]
+
+
+def test_majority_without_the_deny_list_refuses_the_source_of_a_copy(create_filled_cluster):
+    cluster = create_filled_cluster()
+    successor, *unmoved_members = cluster.members
+    (source,) = move_members(cluster, [successor], copy_directory)
+    start_moved_members(cluster, [successor])
+    cluster.kill_nodes()
     for member in unmoved_members:
         (member.directory / "denied_keys.txt").unlink()
     cluster.start()
     log_size = successor.log_file.stat().st_size
     source.start()
-    wait_until(lambda: read_replica_status(source), "a status of the old copy")
+    wait_until(lambda: read_replica_status(source), "a status of the source")
     assert not is_reached_within(
         lambda: SUSPECT_FIELD in successor.log_file.read_text()[log_size:] or read_replica_status(source).quorum,
         timeout_s=2,

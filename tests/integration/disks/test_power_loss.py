@@ -7,7 +7,7 @@ import pytest
 
 from clustermap.subscriber import Subscriber
 from harness import wait_until
-from harness.known_issues import check_promise, mark_known_issue
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.pools import create_pool
 from harness.power_loss import cut_power, mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, read_replica_status
@@ -223,7 +223,7 @@ def test_history_includes_the_epochs_from_the_published_file(create_cluster, mou
 
 
 @pytest.mark.parametrize("damage", ["incomplete_record", "wrong_hash"])
-def test_member_that_lost_a_published_epoch_serves_it_without_quorum(create_cluster, mount_disk, damage):
+def test_member_that_lost_a_published_epoch_serves_no_older_one(create_cluster, mount_disk, damage):
     """The member restarts a second time, with a damaged published.bin."""
     cluster, epoch, subscriber = lose_published_epoch(create_cluster, mount_disk, has_data_disk=True)
     member = cluster.members[2]
@@ -241,9 +241,10 @@ def test_member_that_lost_a_published_epoch_serves_it_without_quorum(create_clus
             wait_until(
                 lambda: subscriber.receive_update(0.1) or "has lost epoch" in str(subscriber.last_error), "a result"
             )
-            assert subscriber.state.epoch == 0
-        wait_until(lambda: subscriber.receive_update(0.1), "a stale map", timeout_s=30)
-        assert subscriber.state.epoch == (epoch - 1 if damage == "wrong_hash" else epoch)
+            assert not is_reached_within(lambda: subscriber.receive_update(0.1), timeout_s=12)
+            cluster.members[0].start()
+        wait_until(lambda: subscriber.receive_update(0.1), "a map", timeout_s=30)
+        assert subscriber.state.epoch >= epoch
 
 
 @mark_known_issue("a member without quorum cannot know that a later epoch exists")

@@ -154,18 +154,17 @@ def test_all_members_move_at_once(site):
     site.install_cluster()
     site.run_runbook("add-relay", slice(0, -1), host=site.relay_host, port=site.port + 2)
     new_hosts = {member_id: f"127.0.2.{member_id}" for member_id in range(1, 6)}
-    site.run_script(*(f"ssh {site.hosts[member_id]} systemctl stop clustermap-member" for member_id in new_hosts))
     for member_id, host in new_hosts.items():
-        shutil.copytree(site.get_state_directory(site.hosts[member_id]), site.get_state_directory(host), symlinks=True)
-    source_hosts = [site.hosts[member_id] for member_id in new_hosts]
+        (site.get_state_directory(host) / "member").mkdir(parents=True)
+        program_link = site.get_state_directory(site.hosts[member_id]) / "program"
+        shutil.copy(program_link, site.get_state_directory(host), follow_symlinks=False)
+    source_host, source_hosts = site.hosts[5], site.format_hosts(*new_hosts)
     site.hosts = new_hosts
-    # Its unit is still enabled, so this member runs with its old configuration and certificate.
-    site.run_script(f"ssh {new_hosts[5]} reboot_host")
-    read_status = f"clustermapctl --member {source_hosts[4]}:{site.port} status -o json || true"
-    wait_until(lambda: "member_id" in site.run_script(read_status), "the start of member 5")
     variables = {"hosts": site.format_hosts(*new_hosts), "relay_hosts": f"([edge1]={site.relay_host})"}
-    site.run_runbook("move-member", moved_ids="(1 2 3 4 5)", source_hosts=f"({' '.join(source_hosts)})", **variables)
-    assert not any((site.get_state_directory(host) / "member/identity.pem").exists() for host in source_hosts)
+    site.run_runbook("move-member", moved_ids="(1 2 3 4 5)", source_hosts=source_hosts, **variables)
+    site.run_script(f"ssh {source_host} systemctl start clustermap-member")
+    source_log = site.get_state_directory(source_host) / "log"
+    wait_until(lambda: "was retired" in source_log.read_text(), "the refusal to start the source of member 5")
 
     addresses = [f"{host}:{site.port}" for host in new_hosts.values()]
     assert site.list_values("member", "address") == addresses
@@ -179,8 +178,7 @@ def test_move_by_copy_stops_unless_a_quorum_can_form(site):
     site.run_script(f"ssh {site.hosts[5]} systemctl stop clustermap-member")
 
     def run_move(blocks, moved_ids, copied_ids):
-        source_hosts = " ".join(site.hosts[member_id] for member_id in copied_ids)
-        variables = {"moved_ids": f"({moved_ids})", "source_hosts": f"({source_hosts})"}
+        variables = {"moved_ids": f"({moved_ids})", "source_hosts": site.format_hosts(*copied_ids)}
         site.run_runbook("move-member", blocks, hosts=site.format_hosts(1, 2, 3, 4), **variables)
 
     with pytest.raises(subprocess.CalledProcessError):

@@ -43,16 +43,86 @@ TEST_F(Restart, LaggingMemberLearnsOfItsNewPeersFromThem) {
   EXPECT_NE(find_leader(), 0);
 }
 
-TEST_F(Restart, OnlyARestartWithoutAVotingMajorityWaitsForSuccessors) {
-  settings.restart_delay = 1s;
-  start_cluster(3);
-  start_member(3);
-  run_for(300ms);
-  EXPECT_TRUE(get_core(3).has_quorum());
+TEST_F(Restart, CopiesOfAMajorityCountAsLostDataUntilTheyAreAdopted) {
+  start_cluster();
+  propose(1, "a");
+  for (const MemberId id : {1, 2, 3}) start_member(id, DiskVerdict::kCopied);
+  run_for(30s);
+  EXPECT_EQ(find_leader(), 0);
+  EXPECT_TRUE(get_core(4).has_majority_lost_data());
+  start_member(1, DiskVerdict::kUnverified);
+  run_for(3s);
+  EXPECT_NE(find_leader(), 0);
+  for (const MemberId id : {1, 2, 3}) {
+    EXPECT_FALSE(get_core(id).is_suspect());
+    EXPECT_THAT(members[id].chosen_payloads, Contains("a"));
+  }
+}
+
+class Reboot : public Restart {
+ protected:
+  // Restarts members 1 to 3 of 5, and cuts off the others. Only the machine of member 1 has rebooted.
+  void restart_bare_majority() {
+    start_cluster();
+    partition_network({{1, 2, 3}});
+    start_member(1, DiskVerdict::kRebooted);
+    for (const MemberId id : {2, 3}) start_member(id);
+  }
+};
+
+TEST_F(Reboot, BareMajorityListensAlsoAfterARestartOfTheProcess) {
+  restart_bare_majority();
+  // The write of a peer's new incarnation makes the host forget the reboot.
+  run_for(5s);
+  start_member(1);
+  run_for(settings.listening_time - 100ms);
+  EXPECT_TRUE(get_core(1).is_listening());
+  EXPECT_EQ(find_leader(), 0);
+  run_for(1s);
+  EXPECT_NE(find_leader(), 0);
+
   for (const MemberId id : {1, 2, 3}) start_member(id);
-  run_for(900ms);
-  for (const MemberId id : {1, 2, 3}) EXPECT_EQ(get_core(id).get_state(), State::kRecovering);
-  run_for(900ms);
+  run_for(3s);
+  EXPECT_NE(find_leader(), 0);
+}
+
+TEST_F(Reboot, FourthMemberEndsTheListening) {
+  settings.waits_for_further_member = true;
+  restart_bare_majority();
+  run_for(60s);
+  EXPECT_EQ(find_leader(), 0);
+  partition_network({{1, 2, 3, 4}});
+  run_for(1s);
+  EXPECT_TRUE(get_core(1).has_quorum());
+}
+
+TEST_F(Reboot, OperatorEndsTheListening) {
+  settings.waits_for_further_member = true;
+  restart_bare_majority();
+  run_for(60s);
+  get_core(1).end_listening();
+  run_for(1s);
+  EXPECT_NE(find_leader(), 0);
+}
+
+TEST_F(Reboot, AllMembersDoNotListen) {
+  start_cluster();
+  for (const MemberId id : {1, 2, 3, 4, 5}) start_member(id, DiskVerdict::kRebooted);
+  run_for(500ms);
+  EXPECT_NE(find_leader(), 0);
+}
+
+TEST_F(Restart, BlockedMemberAdoptsTheLogAndCastsNoVote) {
+  start_cluster(3);
+  get_core(2).set_recovery_blocked(true);
+  propose(1, "a");
+  run_for(1s);
+  EXPECT_THAT(members[2].chosen_payloads, Contains("a"));
+  partition_network({{1, 2}});
+  run_for(5s);
+  EXPECT_EQ(find_leader(), 0);
+  get_core(2).set_recovery_blocked(false);
+  run_for(3s);
   EXPECT_NE(find_leader(), 0);
 }
 

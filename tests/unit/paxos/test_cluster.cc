@@ -28,13 +28,13 @@ void TestCluster::start_cluster(MemberId member_count) {
   ASSERT_EQ(find_leader(), 1);
 }
 
-void TestCluster::start_member(MemberId member_id, bool is_suspect) {
+void TestCluster::start_member(MemberId member_id, DiskVerdict disk_verdict) {
   Member& member = members[member_id];
   member = {.disk = member.disk};
   const StartOptions options{.member_id = member_id,
                              .seed_configuration = seed_configuration_,
                              .applied_index = member.disk.checkpoint.position().index(),
-                             .disk_verdict = is_suspect ? DiskVerdict::kUnverified : DiskVerdict::kCurrent,
+                             .disk_verdict = disk_verdict,
                              .random_seed = ++start_count_,
                              .settings = settings};
   member.core = std::make_unique<Core>(options, member.disk);

@@ -36,7 +36,10 @@ class TestCluster : public testing::Test {
   void start_cluster(MemberId member_count = 5);
   void add_seed_members(MemberId member_count);
   // Starts or restarts a member from its `disk`.
-  void start_member(MemberId member_id, bool is_suspect = false);
+  void start_member(MemberId member_id, bool is_suspect = false) {
+    start_member(member_id, is_suspect ? DiskVerdict::kUnverified : DiskVerdict::kCurrent);
+  }
+  void start_member(MemberId member_id, DiskVerdict disk_verdict);
   void wipe_member(MemberId member_id);
   Core& get_core(MemberId member_id) { return *members.at(member_id).core; }
   // The member with a quorum that leads the highest ballot, or 0.

@@ -133,11 +133,105 @@ TEST_F(DiskDatabaseTest, SuspectsADamagedProgressFileUntilTheNextSync) {
   }
 }
 
-TEST_F(DiskDatabaseTest, SuspectsAnExactCopy) {
+TEST_F(DiskDatabaseTest, ReportsAnExactCopy) {
   append_entries(10);
   fs::copy(directory.archive_store("original"), directory.get_store_path());
+  EXPECT_EQ(open_database().check_store(), kCopied);
+  EXPECT_EQ(count_entries(), 10);
+}
+
+class ExportTest : public DiskDatabaseTest {
+ protected:
+  // Afterwards `directory` is the successor's, and `source` the exported one.
+  void export_store(int64_t expiry_time_ms = INT64_MAX) {
+    append_entries(10);
+    source = directory;
+    directory = DataDirectory(root.get_path() / "moved", root.get_path() / "moved-progress");
+    fs::create_directory(directory.get_path());
+    source.export_store(directory.get_store_path(), expiry_time_ms);
+  }
+
+  DataDirectory source = directory;
+};
+
+TEST_F(ExportTest, RetiresTheSourceUntilItIsAdopted) {
+  export_store();
+  EXPECT_THROW(source.open_tables(), std::runtime_error);
+  EXPECT_THROW(source.export_store(root.get_path() / "second", INT64_MAX), std::runtime_error);
+  EXPECT_FALSE(fs::exists(root.get_path() / "second"));
+  EXPECT_TRUE(source.adopt_store());
+  directory = source;
+  EXPECT_EQ(open_database().check_store(), kUnverified);
+}
+
+TEST_F(ExportTest, FirstStartConsumesThePermit) {
+  export_store();
   EXPECT_EQ(open_database().check_store(), kUnverified);
   EXPECT_EQ(count_entries(), 10);
+  database.reset();
+  EXPECT_FALSE(directory.adopt_store());
+  fs::copy(directory.archive_store("started"), directory.get_store_path());
+  EXPECT_EQ(open_database().check_store(), kCopied);
+}
+
+TEST_F(ExportTest, ExpiredPermitNeedsAnAdoption) {
+  export_store(/*expiry_time_ms=*/1);
+  EXPECT_EQ(open_database().check_store(), kCopied);
+  database.reset();
+  EXPECT_THROW(directory.export_store(root.get_path() / "second", INT64_MAX), std::runtime_error);
+  EXPECT_TRUE(directory.adopt_store());
+  EXPECT_EQ(open_database().check_store(), kUnverified);
+}
+
+TEST_F(ExportTest, CopyThatWasTruncatedInTransitIsBehind) {
+  export_store();
+  const fs::path file = find_largest_file(".log");
+  fs::resize_file(file, fs::file_size(file) - 10);
+  EXPECT_EQ(open_database().check_store(), kBehind);
+}
+
+TEST_F(DiskDatabaseTest, SalvagedStoreIsNoCopy) {
+  append_entries(10);
+  // The damage follows the last synced record.
+  std::ofstream(find_largest_file(".log"), std::ios::app) << std::string("\1\2\3\4\5\0\1damage", 13) << "record";
+  EXPECT_EQ(open_database().check_store(), kUnverified);
+  EXPECT_EQ(directory.list_damaged_stores().size(), 1);
+  EXPECT_EQ(count_entries(), 10);
+}
+
+TEST_F(DiskDatabaseTest, ReportsARebootOnlyWithoutTheMemoryFile) {
+  fs::create_directory(root.get_path() / "memory");
+  directory = DataDirectory(directory.get_path(), root.get_path() / "progress", root.get_path() / "memory/mark-");
+  append_entries(1);
+  EXPECT_EQ(open_database().check_store(), kCurrent);
+  fs::remove_all(root.get_path() / "memory");
+  EXPECT_EQ(open_database().check_store(), kRebooted);
+}
+
+TEST_F(DiskDatabaseTest, ScrubFindsDamageInATableFileAndInTheManifest) {
+  append_entries(50);
+  const auto tables = directory.open_tables();
+  const auto scrub_store = [&] { Scrubber(directory.get_store_path()).continue_scrub(*tables, {}); };
+  scrub_store();
+  for (const fs::path& file : {find_largest_file(".sst"), find_manifest()}) {
+    const std::string contents = os::read_file(file);
+    overwrite_bytes(file, 20);
+    EXPECT_THROW(scrub_store(), CorruptionError) << file;
+    std::fstream(file) << contents;
+  }
+}
+
+TEST_F(DiskDatabaseTest, ScrubMovesTheWriteAheadLogToTableFilesEachHour) {
+  const auto tables = directory.open_tables();
+  const auto batch = std::make_shared<WriteBatch>();
+  batch->mutations.push_back({Mutation::Kind::kPut, Table::kLog, "key", "value"});
+  Scrubber scrubber(directory.get_store_path());
+  scrubber.continue_scrub(*tables, {});
+  tables->write_batches(std::array<std::shared_ptr<const WriteBatch>, 1>{batch});
+  scrubber.continue_scrub(*tables, Scrubber::TimePoint(std::chrono::minutes(59)));
+  EXPECT_THAT(tables->list_table_files(), testing::IsEmpty());
+  scrubber.continue_scrub(*tables, Scrubber::TimePoint(std::chrono::minutes(60)));
+  EXPECT_THAT(tables->list_table_files(), testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(DiskDatabaseTest, SuspectsAWriteAheadLogThatLostSyncedRecords) {

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/store_location.pb.h"
+
+// The file LOCATION in the store at `store_path`. These functions throw std::system_error.
+namespace clustermap::store {
+
+// Returns an empty message if the file is absent, unreadable or malformed.
+pb::StoreLocation read_store_location(const std::filesystem::path& store_path);
+// Replaces the file atomically and durably.
+void write_store_location(const std::filesystem::path& store_path, const pb::StoreLocation& location);
+// Makes the file name `identity`. Writes nothing if it already does.
+void record_store_identity(const std::filesystem::path& store_path, const std::string& identity);
+
+}  // namespace clustermap::store
