@@ -164,6 +164,7 @@ void Dispatcher::handle_confirmation(feed::TimePoint time) {
   const feed::TimePoint now = environment_.get_time();
   const bool has_changed_staleness = feed::is_stale(confirmation_time_, now) != feed::is_stale(time, now);
   confirmation_time_ = time;
+  highest_confirmation_time_ = std::max(highest_confirmation_time_, time);
   environment_.publish_confirmation(time);
   if (has_changed_staleness) {
     for (auto& [id, subscriber] : subscribers_) subscriber.needs_staleness_event = true;
@@ -194,6 +195,15 @@ void Dispatcher::request_beacon(DaemonId daemon_id) {
     const feed::Identity& identity = subscriber.reader.identity;
     if (identity.daemon_id == daemon_id && feed::can_request_beacon(epoch_->state.records, identity))
       environment_.try_send_event(id, event);
+  }
+}
+
+// Admission requires that the agent has the epoch of the hello. A confirmation since then covers any earlier process.
+void Dispatcher::append_daemon_proofs(pb::PositionReport& report) const {
+  for (const auto& [id, subscriber] : subscribers_) {
+    const bool is_reliable = subscriber.has_reliable_mark || highest_confirmation_time_ >= subscriber.opening_time;
+    if (subscriber.reader.identity.is_daemon() && is_reliable && !environment_.is_peer_closed(id))
+      report.add_daemon_proofs(subscriber.reader.proof.SerializeAsString());
   }
 }
 
@@ -236,8 +246,9 @@ void Dispatcher::decide_applications() {
       start_generation();
       send_all_pending_events();
     }
-    Subscriber& subscriber = subscribers_[id] = {application.reader, application.connected_at_ms,
-                                                 std::min(application.opening_time, hello_time), *sections};
+    Subscriber& subscriber =
+        subscribers_[id] = {application.reader, application.connected_at_ms,
+                            std::min(application.opening_time, hello_time), *sections, application.has_reliable_mark};
     reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
     send_pending_events(id, subscriber);
   }

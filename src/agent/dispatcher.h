@@ -19,6 +19,7 @@ struct Application {
   int64_t connected_at_ms = 0;
   feed::TimePoint opening_time = feed::TimePoint::max();  // The result of Dispatcher::handle_opening().
   bool reads_split_buckets = true;
+  bool has_reliable_mark = false;  // As in the hello.
 };
 
 // The agent's logic, without I/O: it admits subscribers, publishes epochs, enforces fences and speaks for the daemons.
@@ -49,6 +50,8 @@ class Dispatcher {
   void handle_feed_start();
   void handle_barrier(EpochNumber epoch);
   void request_beacon(DaemonId daemon_id);
+  // Appends the proof of each attached daemon that has never held a later epoch than the agent.
+  void append_daemon_proofs(pb::PositionReport& report) const;
   void handle_history_page(const PastEpochQueue::Answer& answer);
 
   void handle_timer();
@@ -66,6 +69,7 @@ class Dispatcher {
     int64_t connected_at_ms = 0;
     feed::TimePoint opening_time{};
     SectionMask sections = 0;
+    bool has_reliable_mark = false;
     bool needs_generation = true;
     // While a generation is unanswered: the newest epoch at the time at which it was sent.
     std::optional<EpochNumber> offered_epoch{};
@@ -102,6 +106,7 @@ class Dispatcher {
   feed::VerifiedEpochPtr epoch_;
   std::deque<Digest> recent_hashes_;  // Of consecutive epochs; the last is that of `epoch_`.
   feed::TimePoint confirmation_time_ = feed::kNeverConfirmed;
+  feed::TimePoint highest_confirmation_time_ = feed::kNeverConfirmed;  // A disconnect does not reset it.
   EpochNumber barrier_epoch_ = 0;
   std::map<SubscriberId, PendingAdmission> pending_admissions_;
   std::map<SubscriberId, Subscriber> subscribers_;

@@ -187,7 +187,8 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
                             .held_hash = hello.hash(),
                             .connected_at_ms = net::get_unix_time_ms(),
                             .opening_time = opening_time_,
-                            .reads_split_buckets = message.reads_split_buckets()};
+                            .reads_split_buckets = message.reads_split_buckets(),
+                            .has_reliable_mark = hello.has_reliable_mark()};
     feed::decode_identity(hello, application.reader.identity);
     if (hello.has_daemon_id()) {
       pb::SessionProof& proof = application.reader.proof;

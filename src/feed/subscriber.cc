@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/generation.h"
 #include "feed/release.h"
 #include "os/fork_blocker.h"
 #include "protocol/framing.h"
@@ -247,6 +248,12 @@ Status Subscriber::install_after_gap(const VerifiedEpochPtr& epoch, TimePoint no
     if (feeding_->may_repeat_epochs()) return {};  // A mirror was faster.
     return Error{ErrorCode::kEpochRegression, fmt::format("received epoch {} after epoch {}",
                                                           uint64_t{epoch->state.epoch}, uint64_t{get_held().epoch})};
+  }
+  // Any other epoch has the held one as its parent, by its hash.
+  if (Status status =
+          check_generation_order(read_generation(get_held().records), read_generation(epoch->state.records));
+      !status) {
+    return status;
   }
   if (timing_.keeps_standby) context_.relays.update_from_map(epoch->state);
   if (epoch->merged_delta) {

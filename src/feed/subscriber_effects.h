@@ -43,6 +43,7 @@ struct CloseLink {
 struct SendHello {
   LinkId link_id;
   pb::SubscriberHello hello;
+  std::string restoring_generation{};  // Unless it is empty, the driver's PositionReport for it follows the hello.
 };
 struct SendRequest {
   LinkId link_id;

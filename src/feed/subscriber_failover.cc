@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "base/generation.h"
+#include "feed/position_table.h"
 #include "feed/subscriber.h"
 #include "protocol/subscriber_handshake.h"
 
@@ -57,8 +59,14 @@ Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::G
   if (greeting.protocol_version() < kSubscriberProtocolVersion) {
     return Error{ErrorCode::kUnsupportedVersion, "it has protocol version 1; upgrade it to release 0.2 or later"};
   }
+  // A generation that is restoring must learn of a higher number too. A relay of release 0.5 names no generation.
+  if (const auto generation = decode_generation(greeting.generation());
+      generation && *generation && !greeting.is_restoring()) {
+    if (Status status = check_generation_order(read_generation(get_held().records), *generation); !status)
+      return status;
+  }
   if (feeding_) {
-    if (greeting.stale() && greeting.epoch() <= get_held().epoch)
+    if (greeting.stale() && greeting.epoch() <= get_held().epoch && !greeting.is_restoring())
       return Error{ErrorCode::kUnavailable, "the relay is stale"};
     if (schedule_.get_goal() == Goal::kStandby && greeting.member_id() != 0 &&
         !context_.relays.is_rack_relay(link.get_endpoint()) && greeting.member_id() == feeding_->get_member_id() &&
@@ -80,7 +88,9 @@ void Subscriber::send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting
   hello.set_standby(&link == standby_.get());
   schedule_.resume_search();
   link.start_hello(hello, greeting, get_held(), now);
-  effects_.emplace_back(effect::SendHello{link.get_id(), std::move(hello)});
+  *hello.mutable_position() = make_position(get_held());
+  effects_.emplace_back(
+      effect::SendHello{link.get_id(), std::move(hello), greeting.is_restoring() ? greeting.generation() : ""});
 }
 
 void Subscriber::maintain_links(TimePoint now) {

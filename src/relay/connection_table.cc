@@ -226,7 +226,7 @@ Status ConnectionTable::dispatch_requests(Connection& connection, std::string_vi
       defer_input(connection, input);
       break;
     }
-    const bool may_report = connection.stage == Stage::kAdmitted && connection.identity.is_forwarder();
+    const bool may_report = connection.phase >= Connection::Phase::kAnswering && connection.identity.is_forwarder();
     connection.decoder.set_max_payload_bytes(may_report ? kMaxDownstreamReportBytes : kMaxSubscriberRequestBytes);
     const auto payload = connection.decoder.take_frame(input);
     if (!payload) return Error{ErrorCode::kMalformed, payload.error().message};

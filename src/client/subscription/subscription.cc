@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/generation.h"
 #include "net/denied_keys.h"
 #include "net/initialize_tls.h"
 #include "protocol/revocations.h"
@@ -256,8 +257,9 @@ AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
   const EpochState& contents = map.get_state().contents;
   const RecordSet& records =
       contents.epoch == 0 || lacks_revocations(contents.sections) ? revoked_records_ : contents.records;
-  if (marked_epoch > contents.epoch) return {.epoch = marked_epoch, .records = records};
-  return {contents.epoch, contents.hash, records};
+  if (marked_epoch > contents.epoch)
+    return {.epoch = marked_epoch, .records = records, .is_reliable = is_mark_reliable()};
+  return {contents.epoch, contents.hash, records, is_mark_reliable()};
 }
 
 bool Subscription::is_cut_off() const {
@@ -295,6 +297,11 @@ Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors
       StoreReader::open_generation(numbers, sections, {.previous = reader_ ? &*reader_ : nullptr});
   if (!reader) return reader.error();
   if (!reader_) {
+    EpochState offered;
+    reader->read_newest_epoch(offered);
+    const Generation held_generation = read_generation(get_map().get_state().contents.records);
+    if (Status status = check_generation_order(held_generation, read_generation(offered.records)); !status)
+      return status;
     const bool may_be_older = reader->get_confirmation_time() < start_time_ - attachment_->get_clock_offset();
     const bool was_confirmed = reader->get_confirmation_time() != feed::kNeverConfirmed;
     if (cache_ && !cache_->try_defer_mark_to_agent(reader->get_epoch(), may_be_older, was_confirmed)) {

@@ -227,6 +227,7 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
   subscriber.set_features(kSupportedFeatures);
   subscriber.set_epoch(held.epoch);
   subscriber.set_hash(held.hash);
+  subscriber.set_has_reliable_mark(held.is_reliable);
   pb::AttachmentRequest request;
   pb::SignedHello& signed_hello = *request.mutable_signed_hello();
   signed_hello.set_hello(hello.SerializeAsString());

@@ -35,8 +35,9 @@ class AttachmentListener {
  public:
   struct HeldEpoch {
     EpochNumber epoch = 0;
-    std::string hash{};   // May be empty.
-    RecordSet records{};  // Their revocations apply to the issuer of the agent's credential.
+    std::string hash{};        // May be empty.
+    RecordSet records{};       // Their revocations apply to the issuer of the agent's credential.
+    bool is_reliable = false;  // No process of this subscriber has seen a later epoch.
   };
 
   virtual ~AttachmentListener() = default;

@@ -11,6 +11,7 @@ DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const Clie
       cache_(cache),
       sections_(sections),
       requests_all_sections_(options.sections == kPublishedSections),
+      daemon_id_(options.daemon_id),
       indexer_(held_map, {}, index_guard),
       group_(config, sections, {.fixed_relays = options.fixed_relays}),
       session_(group_,
@@ -101,6 +102,16 @@ void DirectConnection::handle_relay_event(const pb::RelayEvent& event) {
   if (permitted_sections == 0 || !requests_all_sections_) return;
   is_refusal_outdated_ = !owner_.handle_permitted_sections(permitted_sections, relay_epoch_);
   is_replaced_ |= !is_refusal_outdated_;
+}
+
+void DirectConnection::complete_positions(pb::PositionReport& report) {
+  const AttachmentListener::HeldEpoch held = owner_.get_held_epoch();
+  pb::MapPosition& position = *report.mutable_answers(0)->mutable_position();
+  if (held.epoch > position.epoch()) {
+    position.set_epoch(held.epoch);
+    position.clear_hash();
+  }
+  if (daemon_id_ && held.is_reliable) report.add_reliable_daemon_ids(*daemon_id_);
 }
 
 }  // namespace clustermap::client

@@ -3,6 +3,7 @@
 #include "client/cache/cache_writer.h"
 #include "client/index/epoch_indexer.h"
 #include "client/subscription/subscription_options.h"
+#include "client/transport/attachment.h"
 #include "client/transport/read_scheduler.h"
 #include "client/transport/session.h"
 
@@ -24,6 +25,7 @@ class DirectConnection final : private SessionListener {
     virtual void handle_history_page(const pb::HistoryPage& page) = 0;
     virtual void handle_revocations(const pb::Revocations& revocations) = 0;
     virtual const RecordSet& get_revocations() const = 0;
+    virtual AttachmentListener::HeldEpoch get_held_epoch() const = 0;
     // The grant in `relay_epoch` permits `sections`. Returns true if the owner will replace this connection, and false
     // if it knows a later grant.
     virtual bool handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) = 0;
@@ -68,11 +70,13 @@ class DirectConnection final : private SessionListener {
   void handle_history_page(const pb::HistoryPage& page) override { owner_.handle_history_page(page); }
   const RecordReader* get_revocations() const override { return &owner_.get_revocations(); }
   void handle_relay_event(const pb::RelayEvent& event) override;
+  void complete_positions(pb::PositionReport& report);
 
   Owner& owner_;
   CacheWriter* cache_;
   const SectionMask sections_;
   const bool requests_all_sections_;
+  const std::optional<DaemonId> daemon_id_;
   EpochIndexer indexer_;
   EpochNumber first_epoch_ = 0;  // The held or the cached one.
   net::Endpoint relay_;

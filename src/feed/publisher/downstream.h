@@ -42,7 +42,8 @@ struct SessionRecord {
 // One connection of a publisher. It has a cursor into shared frames instead of a queue of its own.
 // The host allocates it, usually as the base of its own connection, and sets only the fields that say so.
 struct Downstream {
-  enum class Phase : uint8_t { kAwaitingHello, kAuthorizing, kAdmitted, kClosing, kClosed };
+  // A downstream is in kAnswering while it sends its positions to a publisher that is restoring.
+  enum class Phase : uint8_t { kAwaitingHello, kAuthorizing, kAnswering, kAdmitted, kClosing, kClosed };
   // In the order of priority. An agent is in kDaemons while daemons are attached to it, and a relay always.
   // A mirror is a standby that is sent deltas.
   enum class Tier : uint8_t { kDaemons, kClients, kMirrors, kStandbys };

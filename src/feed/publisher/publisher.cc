@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/generation.h"
 #include "base/revocation.h"
 #include "feed/publisher/hello.h"
 #include "feed/publisher/rack_report.h"
@@ -74,7 +75,10 @@ void Publisher::add_downstream(Downstream& downstream) {
   if (const TimePoint time = context_.upstream.get_confirmation_time(); time != kNeverConfirmed) {
     greeting.set_age_us((context_.host.get_time() - time) / 1us);
   }
-  if (context_.settings.relay_name.empty()) list_standalone_relays(context_.get_records(), downstream.id, greeting);
+  greeting.set_generation(encode_generation(read_generation(context_.get_records())));
+  greeting.set_is_restoring(is_restoring_);
+  if (context_.settings.relay_name.empty() && !is_restoring_)
+    list_standalone_relays(context_.get_records(), downstream.id, greeting);
   distributor_.send_frame(downstream, encode_event(event));
 }
 
@@ -93,6 +97,7 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
     return Error{ErrorCode::kMalformed, "the first request, and no other, must be a hello"};
   }
   if (is_hello) return handle_hello(downstream, request);
+  if (request.has_positions()) return handle_positions(downstream, request.positions());
   if (downstream.phase != Phase::kAdmitted) {
     return Error{ErrorCode::kMalformed, "a request was sent before a heartbeat accepted the hello"};
   }
@@ -121,6 +126,7 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   if (refusal_) return *refusal_;
   const Result<pb::SubscriberHello> hello = authenticate_hello(context_, request, downstream);
   if (!hello) return hello.error();
+  if (is_restoring_) return record_hello_position(downstream, *hello);
   downstream.phase = Phase::kAuthorizing;
   downstream.hello_time = downstream.confirmation_request_time = context_.host.get_time();
   downstream.nonce = hello->nonce();
@@ -146,6 +152,7 @@ void Publisher::finish_admission(DownstreamId id) {
 
 Status Publisher::admit_downstream(Downstream& downstream) {
   if (refusal_) return *refusal_;
+  if (is_restoring_) return make_restoring_error();
   const EpochState* withheld_state = context_.upstream.get_withheld_state();
   if (Status status = authorize_downstream(downstream); !status) {
     if (context_.upstream.get_confirmation_time() >= downstream.hello_time) return status;
@@ -384,6 +391,7 @@ void Publisher::handle_gap(const pb::EpochDelta* merged_delta) {
 }
 
 void Publisher::restart_history(bool loads_history) {
+  update_restoring_state();
   const std::vector<Downstream*> downstreams = index_.find_by_key_prefix("");
   // The new state may be of another history, for which nothing that a downstream holds is verified.
   for (Downstream* downstream : downstreams) {
@@ -414,6 +422,7 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   distributor_.start_round();
   for (const pb::Write& write : delta.writes()) {
     if (write.key().starts_with(kRevocationPrefix)) update_refusal();
+    if (write.key() == kRestoringKey) update_restoring_state();
     enforce_access(index_.find_affected(write.key()));
   }
   const auto is_revocation = [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); };

@@ -6,6 +6,7 @@
 #include "feed/publisher/delivery_reporter.h"
 #include "feed/publisher/history_loader.h"
 #include "feed/publisher/past_epoch_service.h"
+#include "feed/publisher/position_collector.h"
 #include "feed/publisher/session_table.h"
 #include "protocol/relay_probe.h"
 
@@ -23,7 +24,7 @@ class Publisher {
   bool is_stale() const { return refusal_ || context_.upstream.is_stale(); }
   // The host then closes the connection before its handshake.
   bool declines_probe(const RelayProbe& probe) const {
-    if (refusal_) return true;
+    if (refusal_ || is_restoring_) return !is_restoring_;
     return is_stale() ? history_.get_newest_epoch() <= probe.epoch
                       : probe.needs_overdue_epoch && frames_.find_overdue_epoch() <= probe.epoch;
   }
@@ -69,6 +70,8 @@ class Publisher {
   void request_agent_lists();
   // The answers go to Upstream::report_agent_statuses(), some of them before this returns.
   void handle_agent_query(const pb::AgentQuery& query) { delivery_reporter_.handle_agent_query(query); }
+  // Appends what the subtree has answered so far to `report.restoring_generation`, and asks it again.
+  void collect_positions(pb::PositionReport& report);
   // Describes each downstream that holds an epoch of another history, or was recently refused for that.
   std::vector<std::string> list_diverged_downstreams() const;
 
@@ -93,6 +96,11 @@ class Publisher {
   void restart_history(bool loads_history);
   void enforce_access(const std::vector<Downstream*>& downstreams);
   void update_refusal();
+  void update_restoring_state();
+  Status record_hello_position(Downstream& downstream, const pb::SubscriberHello& hello);
+  Status handle_positions(const Downstream& downstream, const pb::PositionReport& report);
+  static Error make_restoring_error();
+  bool is_known(const Downstream& downstream) const;
   Frame make_revocations() const;
   void send_revocations();
   Frame make_feed_path() const;
@@ -119,6 +127,9 @@ class Publisher {
   SessionTable sessions_;
   CredentialService credentials_{context_, index_, distributor_};
   DeliveryReporter delivery_reporter_{context_, index_, distributor_};
+  PositionCollector positions_{context_};
+  bool is_restoring_ = false;  // While it is set, no downstream is admitted.
+  TimePoint position_request_time_;
   DownstreamId last_id_ = 0;
   std::deque<PendingAdmission> pending_admissions_;
   std::set<DownstreamId> unverified_ids_;  // Of the downstreams whose cached epoch was newer than the history.
