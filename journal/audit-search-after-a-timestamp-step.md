@@ -1,6 +1,6 @@
 # The audit trail since a time omitted commands after a backward step of the timestamps
 
-Status: fixed. A lead from a model that recorded client histories, confirmed by another model with a stepped clock.
+Status: replaced by [an index](audit-search-by-highest-timestamp.md). A lead from a model that recorded client histories, confirmed by another model with a stepped clock.
 
 ## Symptom
 

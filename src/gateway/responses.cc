@@ -44,6 +44,12 @@ Json describe_error(const pb::CommandError& error) {
   return json;
 }
 
+Response make_result_response(const pb::CommandResult& result, int status) {
+  Json body = describe_result(result);
+  body["final"] = true;
+  return make_json_response(body, status);
+}
+
 Json describe_result(const pb::CommandResult& result) {
   Json json;
   json["status"] = result.has_error() ? "rejected" : "applied";
@@ -83,6 +89,8 @@ Response make_error_response(const Exchange& exchange, int status, const pb::Com
   if (exchange.is_write()) {
     body["status"] = status == 504 ? "unknown" : "refused";
     body["request_id"] = exchange.request_id;
+    // HTTP clients and proxies repeat requests silently, so only a generated id is known to have no other attempt.
+    body["final"] = status != 504 && exchange.is_request_id_generated;
   }
   body["error"] = describe_error(error);
   const bool is_temporary = status == 408 || status == 429 || status == 503 || status == 504;

@@ -22,13 +22,16 @@ Response merge_json_response(const Json& fields, std::string_view object_text);
 // {"epoch", "hash", "stale"}.
 Json describe_state(const EpochState& state, bool is_stale);
 Json describe_error(const pb::CommandError& error);
-// The answer to a command: `applied` or `rejected`.
+// The result of a command: `applied` or `rejected`.
 Json describe_result(const pb::CommandResult& result);
+// The same as an answer, which is `final` for its request id.
+Response make_result_response(const pb::CommandResult& result, int status = 200);
 // Adds the command `body` to `item`. If `body` may contain a token hash and `caller` is not an admin, withholds it and
 // the error texts of `item`, which may quote it.
 void add_command_body(Json& item, const std::string& body, const Caller& caller);
 
-// The response to a write also has its `request_id` and the status `refused`, or `unknown` with HTTP status 504.
+// The response to a write also has its `request_id` and the status `refused`, or `unknown` with HTTP status 504. It is
+// `final` only if no attempt with that id can take effect.
 Response make_error_response(const Exchange& exchange, int status, const pb::CommandError& error);
 Response make_error_response(const Exchange& exchange, const Error& error);
 // For an error that describes this member's data. With `is_stale`, a client asks the other members too.

@@ -72,7 +72,7 @@ pb::ReplicaStatus Node::get_status() const {
   const auto timestamp_ms = clock_.get_timestamp_ms(core_->get_configuration());
   if (timestamp_ms && !clock_.is_outdated()) {
     status.set_expiry_time_ms(clock_.get_expiry_time_ms(core_->get_configuration()).value_or(0));
-    status.set_clock_offset_ms(*timestamp_ms - host_.get_unix_time_ms());
+    status.set_cluster_time_ms(*timestamp_ms);
   }
   if (!is_suspect()) {
     const EpochState& state = get_published_state();

@@ -66,14 +66,9 @@ bool ReplicaClient::is_stale() const {
 }
 
 int64_t ReplicaClient::get_cluster_time_ms() const {
-  // With quorum, a request's read barrier can pass although is_stale() is true, so the wall clock alone is not used.
-  const bool uses_status = !is_stale() || (status_.quorum() && !boot_clock_offset_ms_);
-  // The offset is wrong from a step of the wall clock until the next status, but the lower bound is not.
-  if (status_.expiry_time_ms() != 0 && uses_status)
-    return std::max(net::get_unix_time_ms() + status_.clock_offset_ms(), status_.expiry_time_ms());
-  // The wall clock may have been corrected since the offset was measured.
-  const int64_t time_ms = boot_clock_offset_ms_ ? get_boot_time_ms() + *boot_clock_offset_ms_ : net::get_unix_time_ms();
-  return std::max(time_ms, status_.expiry_time_ms());
+  if (!has_cluster_time()) return net::get_unix_time_ms();
+  const int64_t offset_ms = is_stale() ? certain_time_offset_ms_.value_or(*time_offset_ms_) : *time_offset_ms_;
+  return std::max(get_boot_time_ms() + offset_ms, status_.expiry_time_ms());
 }
 
 bool ReplicaClient::is_time_certain() const {
@@ -223,13 +218,13 @@ Status ReplicaClient::handle_event(pb::ReplicaEvent& event) {
 
 void ReplicaClient::handle_status(pb::ReplicaStatus& status) {
   if (state_.epoch > 0 && status.hash() == state_.hash) is_state_verified_ = true;
-  // The first status after a pause has no time. A pause invalidates neither the offset nor the lower bound.
+  if (status.cluster_time_ms() != 0) time_offset_ms_ = status.cluster_time_ms() - status.boot_time_ms();
+  // The first status after a pause has no time. A pause does not invalidate the lower bound.
   if (status.expiry_time_ms() == 0 && status.quorum() && status_.quorum()) {
     status.set_expiry_time_ms(status_.expiry_time_ms());
-    status.set_clock_offset_ms(status_.clock_offset_ms());
   }
   status_ = std::move(status);
-  if (!is_stale() && is_time_certain()) boot_clock_offset_ms_ = get_cluster_time_ms() - get_boot_time_ms();
+  if (!is_stale() && is_time_certain()) certain_time_offset_ms_ = time_offset_ms_;
   if (status_.quorum()) last_disconnect_reason_.clear();
 }
 

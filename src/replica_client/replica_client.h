@@ -48,9 +48,11 @@ class ReplicaClient {
   // True without quorum, and unless get_state() has every command that was acknowledged 2 s ago. Periodic read barriers
   // establish that, so a slow link or a pause of this process cannot hide it.
   bool is_stale() const;
-  // Unix time by the clocks of a majority, as in the timestamps of commands. While stale, it counts on from the last
-  // certain time. Without one and without quorum, it is this machine's.
+  // Unix time by the clocks of a majority, as in the timestamps of commands. It counts on by os::BootClock, which never
+  // steps, and while stale from the last certain time. Unless has_cluster_time(), it is this machine's wall clock.
   int64_t get_cluster_time_ms() const;
+  // False until this process has learned the clocks of a majority.
+  bool has_cluster_time() const { return time_offset_ms_.has_value(); }
   // Whether get_cluster_time_ms(), an upper bound, is close to the lower bound in the status.
   bool is_time_certain() const;
   // When the latest read barrier that has passed was sent.
@@ -114,7 +116,8 @@ class ReplicaClient {
   // Follows the connected replica for as long as that is behind state_.
   std::optional<EpochState> lagging_state_;
   pb::ReplicaStatus status_;
-  std::optional<int64_t> boot_clock_offset_ms_;  // The last certain cluster time minus os::BootClock.
+  std::optional<int64_t> time_offset_ms_;          // The last cluster time minus os::BootClock.
+  std::optional<int64_t> certain_time_offset_ms_;  // The same for the last time that was certain.
   bool is_state_verified_ = false;
   bool has_diverged_ = false;
   feed::Freshness freshness_;

@@ -8,12 +8,16 @@ class ConfigError(ValueError):
 
 
 class RequestError(Exception):
-    """A failed request. `response` is the answer in the REST API's format."""
+    """A failed request. `response` is the answer in the REST API's format.
+
+    `is_final` says of a write that no attempt with `request_id` is or will be applied, whichever process made it.
+    """
 
     def __init__(self, response: dict[str, Any]) -> None:
         super().__init__(response)
         self.response = response
         self.request_id: str | None = response.get("request_id")
+        self.is_final: bool = response.get("final", response.get("status") == "rejected")
         self.code: str = response["error"]["code"]
         self.message: str = response["error"]["message"]
         self.field: str | None = response["error"].get("field")
@@ -24,7 +28,7 @@ class RequestError(Exception):
 
 
 class RefusedError(RequestError):
-    """The request is invalid or not permitted. No attempt of this call is in the log."""
+    """The request is invalid or not permitted. No attempt of this call is in the log; see also `is_final`."""
 
 
 class RejectedError(RequestError):

@@ -107,7 +107,8 @@ class Failover:
         if self._may_be_committed and body.get("status") != "rejected":
             raise self._make_error(code, f"an attempt has no result, and the retry failed: {body['error']['message']}")
         if body.get("status") == "refused":
-            raise errors.RefusedError(body)
+            # Only this client knows whether it has made every attempt with the request id.
+            raise errors.RefusedError(body | {"final": not self._may_be_retry})
         raise _FINAL_ERRORS_BY_CODE.get(code, _ERRORS_BY_STATUS.get(status, errors.RefusedError))(body)
 
     def _run_attempt(self, gateway: Gateway) -> Response | None:
@@ -200,5 +201,6 @@ class Failover:
         if self._request.request_id is not None:
             response["status"] = "unknown" if is_unknown else "refused"
             response["request_id"] = self._request.request_id
+            response["final"] = not is_unknown
         response["error"] = {"code": code, "message": message, "retryable": True}
         return (errors.UnknownOutcomeError if is_unknown else errors.UnavailableError)(response)

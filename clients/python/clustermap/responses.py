@@ -182,6 +182,7 @@ class Error(TypedDict):
 class Failure(TypedDict):
     status: NotRequired[Literal["refused", "unknown"]]
     request_id: NotRequired[str]
+    final: NotRequired[bool]
     epoch: NotRequired[int]
     hash: NotRequired[str]
     stale: NotRequired[bool]
@@ -191,6 +192,7 @@ class Failure(TypedDict):
 class Result(TypedDict):
     status: Literal["applied", "rejected"]
     request_id: str
+    final: NotRequired[bool]
     log_index: int
     epoch: NotRequired[int]
     deleted_overrides: NotRequired[list[Override]]

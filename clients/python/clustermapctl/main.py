@@ -2,6 +2,7 @@
 
 import gc
 import os
+import shlex
 import signal
 import sys
 
@@ -96,7 +97,8 @@ def _report_error(invocation: Invocation, error: errors.RequestError) -> int:
     is_write = not invocation.operation.route.startswith("GET") and not options.get("dry_run")
     if request_id and is_write and isinstance(error, errors.UnavailableError):
         # A read before the write has failed, and an earlier run with `request_id` may take effect.
-        error = errors.UnknownOutcomeError(error.response | {"status": "unknown", "request_id": request_id})
+        fields = {"status": "unknown", "request_id": request_id, "final": False}
+        error = errors.UnknownOutcomeError(error.response | fields)
         invocation.recovery_hint = invocation.recovery_hint or (
             "an earlier run with this request id may take effect; repeat the command"
         )
@@ -114,8 +116,11 @@ def _report_error(invocation: Invocation, error: errors.RequestError) -> int:
     may_have_effect = isinstance(error, (errors.UnknownOutcomeError, errors.BarrierTimeoutError))
     if invocation.recovery_hint and (may_have_effect or invocation.is_partly_applied):
         output.print_diagnostic(invocation.recovery_hint)
-    if error.response.get("status") == "refused" and request_id:
-        output.print_diagnostic("this describes only this run: an earlier run with this request id may take effect")
+    if error.response.get("status") == "refused" and request_id and not error.is_final:
+        output.print_diagnostic(
+            "this describes only this run: an earlier run with this request id may take effect; "
+            f"`command cancel {shlex.quote(request_id)}` gives the final result"
+        )
     if error.code == "unauthorized" and (request_id or may_have_effect):
         output.print_diagnostic(
             "the request may have replaced the token in use: after a rotation, run `command cancel` with the new "

@@ -30,10 +30,8 @@ std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view
   const auto* record = map::find_decoded<fb::Token>(replica.get_state().records, map::make_token_key(credential));
   if (record == nullptr || map::has_expired(record->expires_at_ms(), replica.get_cluster_time_ms()))
     return std::nullopt;
-  // Only a member that marks its answers as stale may rely on its own clock. With quorum, a request's read barrier can
-  // pass although is_stale() is true.
-  if (record->expires_at_ms() != 0 && replica.get_status().expiry_time_ms() == 0 && replica.get_status().quorum())
-    return std::nullopt;
+  // One machine's clock cannot show that a token is still valid.
+  if (record->expires_at_ms() != 0 && !replica.has_cluster_time()) return std::nullopt;
   return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin,
                 record->role() == fb::Role::Reader};
 }

@@ -39,6 +39,7 @@ struct Exchange {
   std::string cluster_id;                         // The Clustermap-Cluster-Id header, which is optional.
   std::string request_id;                         // The Idempotency-Key header, or a generated id. Empty for a read.
   bool has_idempotency_key = false;
+  bool is_request_id_generated = false;  // Set by the router: neither a header nor the path has named `request_id`.
   std::string body;
   std::function<void(Response)> send_response;  // Called exactly once, on the event loop.
 

@@ -160,6 +160,11 @@ std::optional<Error> check_caller(Services& services, Exchange& exchange) {
     if (is_expiry_uncertain(services.replica, exchange.authorization)) return make_uncertain_expiry_error();
     return record_failed_authentication(services, exchange, "the bearer token is unknown, revoked or expired");
   }
+  if (!services.replica.has_cluster_time() && is_expiry_uncertain(services.replica, exchange.authorization)) {
+    return Error{ErrorCode::kNoQuorum,
+                 "this member has started without quorum, so it cannot tell whether the bearer token has expired; use "
+                 "another member, or a token without an expiry"};
+  }
   // A later epoch may have the token, so the client must try another member.
   Error error = record_failed_authentication(
       services, exchange, "this member has no quorum, and the bearer token is not in its stale records");
@@ -204,6 +209,7 @@ void check_request_id(std::string_view request_id) {
 
 void route_request(Services& services, const ExchangePtr& exchange) {
   try {
+    exchange->is_request_id_generated = !exchange->has_idempotency_key;
     const Route* route = find_route(*exchange);
     if (route == nullptr) return;
     if (route->name.find("{request_id}") != std::string_view::npos) {
@@ -211,6 +217,7 @@ void route_request(Services& services, const ExchangePtr& exchange) {
       // id.
       absl::StripAsciiWhitespace(&exchange->path_argument);
       if (exchange->is_write()) exchange->request_id = exchange->path_argument;
+      exchange->is_request_id_generated = false;
     }
     check_cluster_id(services, *exchange);
     exchange->parameters = parse_parameters(exchange->target);

@@ -6,46 +6,20 @@
 namespace clustermap::gateway {
 namespace {
 
-// A leader uses its own clock within 500 ms of the majority's, so timestamps step back by up to twice that. A larger
-// step follows only timestamps that were ahead of the true time.
-constexpr int64_t kMaxTimestampStepMs = 1000;
-
-// A search for the first command whose timestamp is at least `time_ms`. Bisection finds the first one that is at most
-// kMaxTimestampStepMs earlier, whose index is in [low, high], and a linear scan continues from there.
-struct TimeSearch {
-  ExchangePtr exchange;
-  int64_t time_ms;
-  std::function<void(CommandIndex)> on_found;
-  CommandIndex low = 1;
-  CommandIndex high = kMaxInteger;
-};
-
-void continue_search(Services& services, TimeSearch search) {
-  const bool is_scanning = search.low >= search.high;
-  const CommandIndex middle = search.low + (is_scanning ? 0 : (search.high - search.low) / 2);
+// Calls `on_found` with the index of the first command whose timestamp is at least `time_ms`.
+void find_first_command(Services& services, const ExchangePtr& exchange, int64_t time_ms,
+                        const std::function<void(CommandIndex)>& on_found) {
   pb::ReplicaRequest request;
-  request.mutable_list_results()->set_first_command_index(middle);
-  if (!is_scanning) request.mutable_list_results()->set_limit(1);
-  const std::string principal = search.exchange->caller.principal;
-  services.history.send_lookup(
-      principal, std::move(request),
-      [&services, is_scanning, middle, search = std::move(search)](const pb::ReplicaEvent& reply) mutable {
-        if (reply.has_error())
-          return search.exchange->send_response(make_error_response(*search.exchange, 503, reply.error()));
-        const auto& results = reply.results().results();
-        if (is_scanning) {
-          for (const pb::CommandResult& result : results) {
-            if (result.timestamp_ms() >= search.time_ms) return search.on_found(search.low);
-            search.low = result.command_index() + 1;
-          }
-          if (results.empty() || reply.results().next_command_index() == 0) return search.on_found(search.low);
-        } else if (results.empty() || results[0].timestamp_ms() + kMaxTimestampStepMs >= search.time_ms) {
-          search.high = middle;
-        } else {
-          search.low = results[0].command_index() + 1;
-        }
-        continue_search(services, std::move(search));
-      });
+  request.mutable_list_results()->set_min_timestamp_ms(time_ms);
+  services.history.send_lookup(exchange->caller.principal, std::move(request),
+                               [=, &services](const pb::ReplicaEvent& reply) {
+                                 if (reply.has_error())
+                                   return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
+                                 const pb::ReplicaEvent::Results& page = reply.results();
+                                 if (page.next_command_index() != 0)
+                                   return find_first_command(services, exchange, time_ms, on_found);
+                                 on_found(page.results().empty() ? kMaxInteger : page.results(0).command_index());
+                               });
 }
 
 void send_results(Services& services, const ExchangePtr& exchange, pb::ReplicaRequest request, CommandIndex since) {
@@ -96,7 +70,7 @@ void handle_list_results(Services& services, const ExchangePtr& exchange) {
     throw_invalid_parameter("since",
                             fmt::format("must be a log index or a time such as 2027-01-31T14:30:00Z, not '{}'", since));
   }
-  continue_search(services, {exchange, *time_ms, send_from});
+  find_first_command(services, exchange, *time_ms, send_from);
 }
 
 }  // namespace clustermap::gateway

@@ -50,7 +50,7 @@ void send_answer(const Exchange& exchange, const pb::SubmitAnswer& answer) {
   // A leader of release 0.4 answers a cancellation with `stale_evidence`, which does not bind the request id.
   const bool is_final = answer.has_result() && result.error().code() != ErrorCode::kStaleEvidence;
   Response response = is_final
-                          ? make_json_response(describe_result(result), result.has_error() ? 409 : 200)
+                          ? make_result_response(result, result.has_error() ? 409 : 200)
                           : make_error_response(exchange, 504, answer.has_result() ? result.error() : answer.unknown());
   response.is_outcome = true;
   exchange.send_response(std::move(response));

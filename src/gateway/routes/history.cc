@@ -251,7 +251,7 @@ void handle_get_result(Services& services, const ExchangePtr& exchange) {
       [exchange](const pb::ReplicaEvent& reply) {
         if (reply.has_error()) return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
         if (!reply.results().results().empty())
-          return exchange->send_response(make_json_response(describe_result(reply.results().results(0))));
+          return exchange->send_response(make_result_response(reply.results().results(0)));
         const std::string message = fmt::format(
             "principal '{}' has no recorded result for request id '{}'; only a cancellation makes that final",
             exchange->caller.principal, exchange->path_argument);

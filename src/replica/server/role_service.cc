@@ -66,10 +66,12 @@ MemberId select_intermediary(const pb::ReplicaStatus& status, MemberId leader_id
 
 // Omits the commands after `last_index`.
 pb::ReplicaEvent::Results list_results(const store::History& history, Request::ListResults query,
-                                       CommandIndex last_index) {
+                                       CommandIndex last_index, store::TimestampIndex& timestamp_index) {
   if (query.descending() && (query.first_command_index() == 0 || query.first_command_index() > last_index))
     query.set_first_command_index(last_index);
-  pb::ReplicaEvent::Results page = history.list_results(query);
+  pb::ReplicaEvent::Results page = query.has_min_timestamp_ms()
+                                       ? timestamp_index.find_first_result(history, query.min_timestamp_ms())
+                                       : history.list_results(query);
   auto& results = *page.mutable_results();
   while (!results.empty() && results.rbegin()->command_index() > last_index) results.RemoveLast();
   if (page.next_command_index() > last_index) page.clear_next_command_index();
@@ -79,7 +81,7 @@ pb::ReplicaEvent::Results list_results(const store::History& history, Request::L
 HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_epoch, CommandIndex last_index,
                                         CommandIndex majority_recorded_index, const Request& request,
                                         const std::shared_ptr<const store::RecoveredEpochs>& recovered_epochs,
-                                        const store::History& history) {
+                                        store::TimestampIndex& timestamp_index, const store::History& history) {
   pb::ReplicaEvent event;
   if (history.needs_missing_rows(request)) {
     event = make_error_event(make_error(
@@ -91,7 +93,7 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
         read_epoch_page(history.make_extended_view(recovered_epochs.get()), request.get_epochs(), newest_epoch);
     return reply;
   } else if (request.has_list_results()) {
-    *event.mutable_results() = list_results(history, request.list_results(), last_index);
+    *event.mutable_results() = list_results(history, request.list_results(), last_index, timestamp_index);
   } else if (request.has_get_result()) {
     pb::ReplicaEvent::Results& results = *event.mutable_results();
     results.set_majority_recorded_index(majority_recorded_index);
@@ -206,12 +208,12 @@ void RoleService::read_history(SessionId id, const Request& request) {
   const CommandIndex last_index =
       role_connection.role == pb::ROLE_GATEWAY ? node_.get_synced_command_index() : CommandIndex(UINT64_MAX);
   HistoryThread& thread = role_connection.role == pb::ROLE_RELAY ? relay_history_thread_ : history_thread_;
-  thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, last_index,
-                                  node_.get_majority_recorded_index(), request, recovered_epochs_),
-                  [this, id](const google::protobuf::MessageLite& reply) {
-                    if (role_connections_.contains(id))
-                      role_connections_.at(id).channel->connection->send_message(reply);
-                  });
+  thread.add_read(
+      std::bind_front(make_history_reply, member_id_, newest_epoch, last_index, node_.get_majority_recorded_index(),
+                      request, recovered_epochs_, std::ref(timestamp_index_)),
+      [this, id](const google::protobuf::MessageLite& reply) {
+        if (role_connections_.contains(id)) role_connections_.at(id).channel->connection->send_message(reply);
+      });
 }
 
 void RoleService::send_backup_chunk(SessionId id, const Request& request,

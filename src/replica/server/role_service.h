@@ -5,6 +5,7 @@
 #include "replica/server/paced_queue.h"
 #include "replica/server/peer_network.h"
 #include "replica/server/revocation_gate.h"
+#include "store/timestamp_index.h"
 
 namespace clustermap::replica {
 
@@ -75,6 +76,7 @@ class RoleService {
   net::Timer feed_timer_;
   PacedQueue relay_reads_;
   // Subscribers must not delay the reads of the other roles.
+  store::TimestampIndex timestamp_index_;  // Only the reads of `history_thread_` use it.
   HistoryThread relay_history_thread_;
   HistoryThread history_thread_;
 };

@@ -89,11 +89,12 @@ def test_fast_clock_in_bare_majority_causes_no_final_refusal(create_cluster):
     wait_until(lambda: correct.get("/v1/pools", token="valid").status == 200, "the accepted token")
 
 
-def test_audit_trail_since_a_time_lists_the_commands_before_a_backward_step(create_cluster, tmp_path):
+@pytest.mark.parametrize("step_s", [1, 7200])
+def test_audit_trail_since_a_time_lists_the_commands_before_a_backward_step(create_cluster, tmp_path, step_s):
     cluster = create_cluster(member_count=1)
     [member] = cluster.members
     step_file = tmp_path / "clock-step"
-    step_file.write_bytes(struct.pack("q", 1))
+    step_file.write_bytes(struct.pack("q", step_s))
     member.terminate()
     member.start(command_prefix=["env", f"LD_PRELOAD={SHIFT_LIBRARY}", f"CLOCK_STEP_FILE={step_file}"])
     cluster.wait_for_leader()
@@ -225,3 +226,33 @@ def test_clock_step_with_quorum_admits_no_expired_token(steppable_cluster):
         while time.monotonic() < deadline:
             assert member.get("/v1/pools", token="expired").status in (401, 503)
             assert member.get("/v1/pools", token="valid").status in (200, 503)
+
+
+def test_clock_step_does_not_delay_the_expiry_of_a_token(steppable_cluster):
+    cluster, set_clock_offset = steppable_cluster
+    member = cluster.members[0]
+    for name in ("first", "second", "third"):
+        fields = {"name": name, "role": "reader", "token_sha256": hashlib.sha256(name.encode()).hexdigest()}
+        cluster.apply_command({"type": "token.create", "ttl_seconds": 1} | fields)
+        wait_until(lambda: member.get("/v1/pools", token=name).status == 401, "the expiry")
+        # The lower bound of the cluster time has not reached the expiry yet.
+        set_clock_offset(-7200)
+        assert member.get("/v1/pools", token=name).status in (401, 503)
+        set_clock_offset(0)
+
+
+def test_member_that_starts_without_quorum_serves_only_tokens_without_an_expiry(steppable_cluster):
+    cluster, _ = steppable_cluster
+    member = cluster.members[0]
+    for peer in cluster.members[1:]:
+        peer.kill()
+    shift_clock(member, -7200)
+    wait_until(lambda: member.get("/v1/pools").json.get("stale"), "the stale map")
+    for token in ("expired", "valid"):
+        response = member.get("/v1/pools", token=token)
+        assert response.status == 503 and "a token without an expiry" in response.json["error"]["message"]
+
+    for peer in cluster.members[1:]:
+        peer.start()
+    wait_until(lambda: member.get("/v1/pools", token="valid").status == 200, "the accepted token")
+    assert member.get("/v1/pools", token="expired").status == 401
