@@ -10,7 +10,8 @@ file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
 list(REMOVE_ITEM sources ${agent_sources})
 add_library(clustermapd_objects OBJECT ${sources})
 target_link_libraries(clustermapd_objects PUBLIC clustermap_replica clustermap_sandbox clustermap_gateway
-                      clustermap_canary clustermap_relay clustermap_controller clustermapd_agent absl::strings)
+                      clustermap_canary clustermap_relay clustermap_controller clustermap_restore
+                      clustermapd_agent absl::strings)
 # glibc's malloc takes a quarter of a busy gateway's time. AddressSanitizer has its own allocator.
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=address")
   target_link_libraries(clustermapd_agent PUBLIC PkgConfig::jemalloc)

@@ -29,8 +29,6 @@ namespace clustermap::server {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
-// Half of the integers that JSON numbers hold exactly.
-constexpr uint64_t kMaxMinEpoch = uint64_t{1} << 52;
 
 void print_backup_summary(const replica::BackupSummary& summary) {
   const nlohmann::ordered_json fields{{"cluster_id", summary.cluster_id},    {"created_ms", summary.created_ms},
@@ -176,29 +174,7 @@ class CommandLine {
     inspect->add_option("file", file_, "The backup")->required();
     inspect->callback([this] { print_backup_summary(replica::inspect_backup(file_)); });
 
-    CLI::App* restore = add_node_command(
-        *backup, "restore",
-        "Start a new history on one stopped member; the others must then start with empty data directories",
-        [this](const NodeConfig& config) { restore_cluster(config, restore_options_); });
-    CLI::App* source = restore->add_option_group("source")->require_option(1);
-    source->add_option("--file", restore_options_.backup_file, "The backup")->check(CLI::ExistingFile);
-    source->add_flag("--from-survivor")->description("Use this member's own store");
-    restore
-        ->add_option("--cache", restore_options_.cache_directories,
-                     "A subscriber's or an agent's cache, whose map is taken if it is newer; may be repeated")
-        ->check(CLI::ExistingDirectory);
-    restore
-        ->add_option("--member-dir", restore_options_.member_directories,
-                     "Another member's directory, or a copy of its *.bin files and data; may be repeated")
-        ->check(CLI::ExistingDirectory);
-    restore->add_option("--min-epoch", restore_options_.min_epoch, "An epoch that the new one must exceed")
-        ->check(CLI::Range(uint64_t{0}, kMaxMinEpoch));
-    restore->add_flag("--accept-damaged-store", restore_options_.accepts_damaged_store,
-                      "Continue without the fences and revocations that a damaged store has lost");
-    restore->add_flag("--accept-failing-record", restore_options_.accepts_failing_record,
-                      "Continue although this release fails on a restored record");
-    restore->add_flag("--prefer-cache", restore_options_.prefers_cache,
-                      "Use a cache of another history although it lacks commands of the source");
+    add_restore_command(*backup);
   }
 
   // An empty group hides these from --help.
@@ -247,7 +223,6 @@ class CommandLine {
   std::vector<std::string> addresses_;
   std::vector<std::string> assignments_;
   std::vector<std::string> deleted_keys_;
-  RestoreOptions restore_options_;
   MemberId member_id_ = 0;
   uint16_t base_port_ = 0;
   std::string canary_socket_;

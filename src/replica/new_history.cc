@@ -12,14 +12,13 @@ constexpr uint64_t kIncarnationMargin = uint64_t{1000} << kIncarnationShift;
 
 }  // namespace
 
-void apply_log_tail(store::StateStore& store, const paxos::StoredState& log) {
-  Sequencer sequencer(store);
-  for (const paxos::EntryPointer& entry : log.entries) {
-    if (entry->index() > store.get_state().applied_index()) sequencer.apply_chosen_entry(*entry);
+HistoryRewriter::HistoryRewriter(store::WriteBuffer& buffer, paxos::LogIndex last_log_index) : buffer_(buffer) {
+  Sequencer sequencer(store_);
+  for (const paxos::EntryPointer& entry : old_log_.entries) {
+    if (entry->index() > store_.get_state().applied_index() && entry->index() <= last_log_index)
+      sequencer.apply_chosen_entry(*entry);
   }
 }
-
-HistoryRewriter::HistoryRewriter(store::WriteBuffer& buffer) : buffer_(buffer) { apply_log_tail(store_, old_log_); }
 
 void HistoryRewriter::start_history(const NewHistory& history) {
   append_restore_command(history);

@@ -22,18 +22,13 @@ struct NewHistory {
   std::string description{};  // JSON for the audit trail.
 };
 
-// Applies the entries of `log` that `store` has not applied.
-void apply_log_tail(store::StateStore& store, const paxos::StoredState& log);
-
 // Turns the store of one history into the first store of another. Does no I/O of its own.
 class HistoryRewriter {
  public:
-  // Applies every entry of the stored log, because any of them may have been chosen and acknowledged.
-  explicit HistoryRewriter(store::WriteBuffer& buffer);
+  // Applies the entries of the stored log up to `last_log_index`, whether or not they are known to be chosen.
+  explicit HistoryRewriter(store::WriteBuffer& buffer, paxos::LogIndex last_log_index = UINT64_MAX);
 
   const store::StateStore& get_store() const { return store_; }
-  // The last command that was installed before the constructor applied the log.
-  CommandIndex get_chosen_index() const { return chosen_index_; }
   // Drops the commands that have no result, as lost. Submits one synced batch.
   void start_history(const NewHistory& history);
 
@@ -44,7 +39,6 @@ class HistoryRewriter {
 
   store::WriteBuffer& buffer_;
   store::StateStore store_{buffer_};
-  CommandIndex chosen_index_ = store_.get_state().installed_command_index();
   store::LogStore log_{buffer_};
   paxos::StoredState old_log_ = log_.load_state();
 };

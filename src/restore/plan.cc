@@ -14,6 +14,8 @@ namespace {
 
 // Covers the skew between the clocks of members.
 constexpr int64_t kMaxClockLagMs = 60'000;
+// With a correct clock, the first epoch of a restore leads it by less than this.
+constexpr int64_t kMaxRestoreLeadMs = 1000;
 constexpr std::string_view kOmissionReason = "omitted by a restore";
 
 // Calls `visitor` with the key and the contents of each well-formed record under `prefix`. `records` is a copy, so
@@ -69,15 +71,21 @@ Status check_clock(const Evidence& evidence, int64_t now_ms) {
 
 void choose_numbers(Plan& plan, const Evidence& evidence, const Decisions& decisions, const Environment& environment) {
   std::vector<CounterObservation> observations = evidence.observations;
-  observations.push_back({decisions.minimum, environment.now_ms});
   uint64_t highest_number = decisions.min_generation_number;
   for (const Input& input : evidence.inputs) {
     const State& state = get_last_state(input);
-    observations.push_back({.counters = read_counters(state),
-                            .time_ms = input.change_time_ms,
-                            .is_source = &input == plan.selection.base});
+    // The files may be a recent copy of an old state.
+    const int64_t time_ms = state.time_ms == 0 ? input.change_time_ms : std::min(input.change_time_ms, state.time_ms);
+    observations.push_back(
+        {.counters = read_counters(state), .time_ms = time_ms, .is_source = &input == plan.selection.base});
     highest_number = std::max(highest_number, read_generation(state.records).number);
   }
+  for (CounterObservation& observation : observations) {
+    // This clock cannot tell for how long a generation with a later clock has run since.
+    if (std::cmp_greater(observation.counters.epoch / kMaxEpochsPerMs, environment.now_ms + kMaxRestoreLeadMs))
+      observation.min_elapsed_ms = kMaxClockLagMs;
+  }
+  observations.push_back({decisions.minimum, environment.now_ms});
   plan.counters = compute_first_counters(observations, environment.now_ms);
   // A file that shows only an epoch of this generation then bounds its number too.
   highest_number = std::max<uint64_t>(highest_number, plan.counters.epoch - 1);

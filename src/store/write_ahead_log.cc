@@ -8,7 +8,6 @@
 #include <boost/crc.hpp>
 #include <cstring>
 #include <random>
-#include <span>
 
 #include "os/files.h"
 
@@ -33,11 +32,6 @@ constexpr size_t kFirstFillOffset = 64 << 10;
 constexpr size_t kMinFillBytes = 256 << 10;
 
 using Checksum = boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true>;
-constexpr char kFirstFragmentType = 2;
-constexpr char kMiddleFragmentType = 3;
-constexpr uint32_t kReflectedPolynomial = 0x82f63b78;
-// In a longer record only one bit is corrected. Other damage then passes for correctable in at most 1 of 4,000 cases.
-constexpr size_t kMaxByteCorrectionBytes = 4 << 10;
 
 // Returns the XOR of the computed and the stored checksum.
 uint32_t compute_syndrome(std::string_view record) {
@@ -46,41 +40,6 @@ uint32_t compute_syndrome(std::string_view record) {
   uint32_t stored_checksum = 0;
   std::memcpy(&stored_checksum, record.data(), kChecksumBytes);
   return checksum.checksum() ^ std::rotl<uint32_t>(stored_checksum - kChecksumMaskOffset, 15);
-}
-
-// Returns false unless exactly one change of one byte of the type or the payload makes the checksum valid.
-bool try_correct_byte(std::span<char> record, uint32_t syndrome) {
-  std::vector<std::pair<size_t, uint32_t>> errors;
-  // A CRC is linear, so reversing its shifts up to the wrong byte leaves the wrong bits of that byte.
-  for (size_t index = record.size(); index-- >= kHeaderBytes;) {
-    for (int bit = 0; bit < 8; ++bit)
-      syndrome = syndrome >> 31 == 0 ? syndrome << 1 : (syndrome ^ kReflectedPolynomial) << 1 | 1;
-    if (syndrome <= UINT8_MAX && (record.size() <= kMaxByteCorrectionBytes || std::has_single_bit(syndrome)))
-      errors.emplace_back(index, syndrome);
-  }
-  if (errors.size() != 1) return false;
-  const auto [index, wrong_bits] = errors.front();
-  record[index] = static_cast<char>(static_cast<uint8_t>(record[index]) ^ wrong_bits);
-  return true;
-}
-
-// Returns the offset of the first record for whose offset and end `is_match` holds, or else the log's size.
-size_t find_record(std::string_view log, const auto& is_match) {
-  for (size_t offset = 0; offset + kHeaderBytes <= log.size();) {
-    const size_t block_end = offset / kBlockBytes * kBlockBytes + kBlockBytes;
-    if (block_end - offset < kHeaderBytes) {
-      offset = block_end;
-      continue;
-    }
-    uint16_t payload_bytes = 0;
-    std::memcpy(&payload_bytes, log.data() + offset + kChecksumBytes, sizeof payload_bytes);
-    const size_t end = offset + kHeaderBytes + payload_bytes;
-    // No lost sector makes a record longer, so this is damage, which RocksDB reports.
-    if (end > block_end) break;
-    if (is_match(offset, end)) return offset;
-    offset = end;
-  }
-  return log.size();
 }
 
 // The first sector counts from `begin`, because an earlier write may have stored the bytes before that.
@@ -192,29 +151,21 @@ class ZeroFillingFileSystem final : public rocksdb::FileSystemWrapper {
 }  // namespace
 
 size_t find_torn_record(std::string_view log) {
-  return find_record(log, [&](size_t offset, size_t end) {
-    return has_zero_sector(log, offset, end) && compute_syndrome(log.substr(offset, end - offset)) != 0;
-  });
-}
-
-LogCorrection correct_byte_errors(std::string& log) {
-  LogCorrection correction;
-  bool is_write_corrected = false;
-  find_record(log, [&](size_t offset, size_t end) {
-    if (end > log.size()) return true;
-    if (const uint32_t syndrome = compute_syndrome(std::string_view(log).substr(offset, end - offset)); syndrome != 0) {
-      if (has_zero_sector(log, offset, end) ||
-          !try_correct_byte(std::span(log).subspan(offset, end - offset), syndrome))
-        return true;
-      ++correction.byte_count;
-      is_write_corrected = true;
+  for (size_t offset = 0; offset + kHeaderBytes <= log.size();) {
+    const size_t block_end = offset / kBlockBytes * kBlockBytes + kBlockBytes;
+    if (block_end - offset < kHeaderBytes) {
+      offset = block_end;
+      continue;
     }
-    if (is_write_corrected) correction.end_offset = end;
-    const char type = log[offset + kHeaderBytes - 1];
-    is_write_corrected &= type == kFirstFragmentType || type == kMiddleFragmentType;
-    return false;
-  });
-  return correction;
+    uint16_t payload_bytes = 0;
+    std::memcpy(&payload_bytes, log.data() + offset + kChecksumBytes, sizeof payload_bytes);
+    const size_t end = offset + kHeaderBytes + payload_bytes;
+    // No lost sector makes a record longer, so this is damage, which RocksDB reports.
+    if (end > block_end) break;
+    if (has_zero_sector(log, offset, end) && compute_syndrome(log.substr(offset, end - offset)) != 0) return offset;
+    offset = end;
+  }
+  return log.size();
 }
 
 std::shared_ptr<rocksdb::FileSystem> create_zero_filling_file_system() {

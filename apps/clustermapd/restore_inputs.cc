@@ -1,0 +1,242 @@
+#include "restore_inputs.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include "client/cache/cache_files.h"
+#include "client/cache/high_water_mark.h"
+#include "replica/sequencer.h"
+#include "replica/server/revocations.h"
+#include "store/backup_file.h"
+
+namespace clustermap::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kMemberFileNames = {"config.toml", "counters.bin", "revocations.bin", "data"};
+
+// Covers what a power loss has removed from counters.bin, even if the clock is behind.
+constexpr int64_t kUnsyncedCountersMs = store::kMaxUnsyncedCounters.epoch / restore::kMaxEpochsPerMs;
+static_assert(kUnsyncedCountersMs * restore::kMaxCommandsPerMs >= store::kMaxUnsyncedCounters.command_index);
+static_assert(restore::kPoolIdMargin >= store::kMaxUnsyncedCounters.pool_id);
+
+// The time of the last change to `path` or, if it is a directory, to a file in it. Copying cannot set it to the past.
+int64_t read_change_time_ms(const fs::path& path) {
+  struct stat status{};
+  // A running subscriber may delete a file at any time.
+  if (stat(path.c_str(), &status) != 0) return 0;
+  int64_t time_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
+  if (!S_ISDIR(status.st_mode)) return time_ms;
+  for (const fs::path& file : fs::directory_iterator(path)) time_ms = std::max(time_ms, read_change_time_ms(file));
+  return time_ms;
+}
+
+restore::State make_state(const pb::ReplicatedState& state, RecordSet records, int64_t time_ms) {
+  return {state.epoch(),         state.hash(), std::move(records), state.installed_command_index(), state.chain_hash(),
+          state.applied_index(), time_ms};
+}
+
+std::set<MemberId> list_learners(const pb::PaxosConfiguration& configuration) {
+  std::set<MemberId> ids;
+  for (const pb::PaxosMember& member : configuration.members()) {
+    if (member.learner()) ids.insert(member.id());
+  }
+  return ids;
+}
+
+int64_t read_last_command_time_ms(const store::History& history) {
+  const pb::SeriesRange& range = history.get_range(store::Series::kResults);
+  if (range.first() == range.end()) return 0;
+  const std::string row = history.read_row(store::Series::kResults, range.end() - 1);
+  return store::parse_row<pb::ResultBlock>(std::string_view(row).substr(store::kNumberBytes)).results(0).timestamp_ms();
+}
+
+// Describes the commands of `sequencer` that have no result, except those that `descriptions` has.
+void describe_commands(const replica::Sequencer& sequencer, std::map<uint64_t, std::string>& descriptions) {
+  for (uint64_t index = sequencer.get_accepted_index();
+       index > sequencer.get_installed_index() && !descriptions.contains(index); --index) {
+    const pb::Command& command = *sequencer.get_command(index).command;
+    descriptions[index] = fmt::format("log_index {}, principal {}, request id {:?}: {:.500}", index,
+                                      command.principal(), command.request_id(), store::get_audit_body(command));
+  }
+}
+
+// The writes of the log's entries stay in the open batch, which is never submitted.
+restore::Input read_store(const fs::path& path, bool& is_recovering) {
+  store::BlockingDatabase database(path, store::RocksTables::Mode::kReadOnly);
+  store::StateStore store(database.get_buffer());
+  const paxos::StoredState log = store::LogStore(database.get_buffer()).load_state();
+  const auto read_state = [&] {
+    return make_state(store.get_state(), store.get_installed_records(), read_last_command_time_ms(store.get_history()));
+  };
+  is_recovering = log.state.has_mark() && !log.state.intact();
+  restore::Input input{.chosen = read_state(),
+                       .last_position = {log.checkpoint.position().ballot(), log.checkpoint.position().index()},
+                       .learner_ids = list_learners(log.checkpoint.configuration())};
+  replica::Sequencer sequencer(store);
+  std::map<uint64_t, std::string> descriptions;
+  describe_commands(sequencer, descriptions);
+  for (const paxos::EntryPointer& entry : log.entries) {
+    input.last_position = {entry->ballot(), entry->index()};
+    if (entry->has_configuration()) input.learner_ids = list_learners(entry->configuration());
+    if (entry->index() <= input.chosen.log_index) continue;
+    const replica::Installation* installation = sequencer.apply_chosen_entry(*entry);
+    describe_commands(sequencer, descriptions);
+    if (installation == nullptr) continue;
+    std::vector<std::string>& commands = input.pending.emplace_back(read_state()).commands;
+    for (const pb::CommandResult& result : installation->block.results())
+      commands.push_back(descriptions.extract(result.command_index()).mapped() +
+                         (result.has_error() ? " (rejected)" : ""));
+  }
+  for (auto& [index, description] : descriptions) input.unresolved_commands.push_back(std::move(description));
+  return input;
+}
+
+// Whether the member was stopped while it created the store, and so before its first write.
+bool is_partly_created(const fs::path& path) {
+  const auto has_rows = [](const fs::path& file) {
+    return file.extension() == ".sst" || (file.extension() == ".log" && !fs::is_empty(file));
+  };
+  return fs::is_empty(path) ||
+         (std::ranges::none_of(fs::directory_iterator(path), has_rows) && store::RocksTables::lacks_tables(path));
+}
+
+std::set<fs::path> list_archived_stores(const fs::path& data_directory) {
+  std::set<fs::path> paths;
+  if (!fs::exists(data_directory)) return paths;
+  for (const fs::path& path : fs::directory_iterator(data_directory)) {
+    const std::string name = path.filename();
+    if (name.starts_with("damaged-") || name.starts_with("before-restore")) paths.insert(path);
+  }
+  return paths;
+}
+
+// Unlike counters.bin, this file is never ahead of an intact store. Returns 0 if it is absent.
+EpochNumber read_synced_epoch(const fs::path& member_directory) {
+  const std::string value =
+      store::ProgressFile(member_directory / "epoch.bin", store::kNumberBytes).read_contents().value;
+  return value.empty() ? 0 : store::decode_number(value);
+}
+
+void check_member_directory(const fs::path& directory, std::string_view cluster_id) {
+  if (std::ranges::none_of(kMemberFileNames, [&](const char* name) { return fs::exists(directory / name); })) {
+    throw std::runtime_error(
+        fmt::format("--member-dir {} has none of config.toml, counters.bin, revocations.bin and data; name each "
+                    "member's own directory, and omit a member of which no file is left",
+                    directory.string()));
+  }
+  if (!fs::exists(directory / "config.toml")) return;
+  if (const std::string other_id = load_node_config(directory / "config.toml").cluster_id; other_id != cluster_id) {
+    throw std::runtime_error(
+        fmt::format("--member-dir {} belongs to cluster {}, expected {}", directory.string(), other_id, cluster_id));
+  }
+}
+
+}  // namespace
+
+void InputReader::add_backup(const fs::path& file) {
+  const auto [header, transfer] = store::read_backup(file, [](store::Series, uint64_t, const std::string&) {});
+  if (header.cluster_id() != config_.cluster_id) {
+    throw std::runtime_error(fmt::format("{} is a backup of cluster {}, and {} has the cluster_id {}", file.string(),
+                                         header.cluster_id(), config_.file.string(), config_.cluster_id));
+  }
+  RecordSet records = transfer.snapshot.sealed.records;
+  apply_writes(records, transfer.snapshot.unsealed_writes.writes());
+  const pb::PaxosPosition& position = transfer.checkpoint.position();
+  evidence_.inputs.push_back({.name = fs::canonical(file),
+                              .chosen = make_state(transfer.snapshot.state, records, header.created_ms()),
+                              .last_position = {position.ballot(), position.index()},
+                              .learner_ids = list_learners(transfer.checkpoint.configuration()),
+                              .change_time_ms = header.created_ms()});
+}
+
+void InputReader::add_cache(const fs::path& directory) {
+  // The cache of each cluster is the subdirectory that has its id as the name.
+  fs::path path = fs::canonical(directory);
+  if (path.filename() != config_.cluster_id) path /= config_.cluster_id;
+  if (!fs::is_directory(path))
+    throw std::runtime_error(fmt::format("--cache has no cache of this cluster: {} does not exist", path.string()));
+  const EpochState state = client::read_cached_epoch(path, kPublishedSections).state;
+  if (state.epoch == 0) {
+    throw std::runtime_error(fmt::format(
+        "--cache {} holds no readable, intact epoch with all sections; use the cache of a daemon or an agent",
+        path.string()));
+  }
+  const int64_t time_ms = read_change_time_ms(path);
+  evidence_.inputs.push_back(
+      {.name = path, .is_cache = true, .chosen = {state.epoch, state.hash, state.records}, .change_time_ms = time_ms});
+  evidence_.observations.push_back({{.epoch = client::read_high_water_mark(path / client::kMarkName)}, time_ms});
+}
+
+void InputReader::add_member_directory(const fs::path& directory) {
+  check_member_directory(directory, config_.cluster_id);
+  apply_writes(evidence_.revocations.emplace_back(), replica::read_recorded_revocations(directory).writes());
+  const fs::path counters_file = directory / store::kCountersFileName;
+  if (const auto counters = store::read_counters(counters_file)) {
+    evidence_.observations.push_back({{counters->epoch, counters->command_index, counters->pool_id},
+                                      read_change_time_ms(counters_file),
+                                      kUnsyncedCountersMs});
+  } else if (fs::exists(counters_file) && !fs::is_empty(counters_file)) {
+    throw std::runtime_error(counters_file.string() + " is damaged; replace it with another member's, or delete it");
+  }
+
+  const EpochNumber synced_epoch = read_synced_epoch(directory);
+  const fs::path data_directory = fs::canonical(directory) / "data";
+  const size_t earlier_input_count = evidence_.inputs.size();
+  const std::string damage = add_store(data_directory / "store", synced_epoch);
+  if (!damage.empty()) evidence_.damages.push_back({damage, synced_epoch});
+  const bool has_intact_store = damage.empty() && evidence_.inputs.size() > earlier_input_count;
+  for (const fs::path& path : list_archived_stores(data_directory)) {
+    // A member with an intact store has since recovered what its archives lack.
+    if (const std::string archive_damage = add_store(path, 0); !archive_damage.empty() && !has_intact_store)
+      evidence_.damages.push_back({archive_damage, synced_epoch});
+  }
+}
+
+std::string InputReader::add_store(const fs::path& path, EpochNumber synced_epoch) {
+  if (!fs::exists(path) || is_partly_created(path)) return "";
+  restore::Input input;
+  std::string damage;
+  bool is_recovering = false;
+  try {
+    if (!fs::exists(path / "CURRENT")) throw std::runtime_error("its file CURRENT is missing");
+    try {
+      input = read_store(path, is_recovering);
+    } catch (const store::CorruptionError& error) {
+      damage = error.what();
+      input = read_store(restore_.salvage_store(path), is_recovering);
+    }
+  } catch (const std::system_error&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    return fmt::format("the store {} is unreadable: {}", path.string(), error.what());
+  }
+  // RocksDB reads a write-ahead log that is missing or truncated without an error. A member that has started on an
+  // empty disk has nothing to salvage.
+  if (damage.empty() && input.chosen.epoch < synced_epoch && (input.chosen.epoch != 0 || !is_recovering))
+    damage = fmt::format("its member had synced epoch {}", uint64_t{synced_epoch});
+  input.name = path;
+  input.is_archive = path.filename() != "store";
+  input.is_damaged = !damage.empty();
+  input.change_time_ms = read_change_time_ms(path);
+  if (input.chosen.epoch != 0) evidence_.inputs.push_back(input);
+  if (damage.empty()) return "";
+  return fmt::format("the store {} is damaged, and readable only up to epoch {}: {}", path.string(),
+                     uint64_t{input.chosen.epoch}, damage);
+}
+
+size_t InputReader::find_input(const fs::path& path) const {
+  const std::string prefix = fs::canonical(path) / "";
+  const auto input = std::ranges::find_if(
+      evidence_.inputs, [&](const restore::Input& other) { return (other.name + "/").starts_with(prefix); });
+  if (input == evidence_.inputs.end()) {
+    throw std::runtime_error(
+        fmt::format("the source {} is no input that holds an epoch; name this member's directory, or a path that is "
+                    "also given to --file, --member-dir or --cache",
+                    path.string()));
+  }
+  return input - evidence_.inputs.begin();
+}
+
+}  // namespace clustermap::server

@@ -1,0 +1,66 @@
+"""Backups and restores."""
+
+import json
+import shutil
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import BINARY_DIRECTORY, Cluster, Member
+from harness.clustermapctl import Clustermapctl
+
+
+def save_backup(cluster: Cluster, file: Path) -> Path:
+    cluster.run_program("backup", "save", "--config", cluster.get_running_members()[0].config_file, file)
+    return file
+
+
+def erase_member(member: Member, keeps_side_files: bool = False) -> None:
+    """Kills it and deletes its data directory and, unless `keeps_side_files`, all else that it has written."""
+    member.kill()
+    shutil.rmtree(member.data_directory, ignore_errors=True)
+    if not keeps_side_files:
+        member.delete_memory_files()
+        for file in member.directory.glob("*.bin"):
+            file.unlink()
+
+
+def run_restore(member: Member, *arguments: object, exit_code: int = 0) -> "subprocess.CompletedProcess[str]":
+    """Runs `backup restore` on the stopped member. The cluster then uses the new admin token."""
+    token_file = member.cluster.directory / "admin.token"
+    command = [BINARY_DIRECTORY / member.program, "backup", "restore", "--config", member.config_file]
+    command += ["--admin-token-file", token_file, *map(str, arguments)]
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert process.returncode == exit_code, process.stderr
+    member.cluster.admin_token = token_file.read_text().strip()
+    return process
+
+
+def finish_restore(cluster: Cluster, options: str = "--accept-loss --discard-through 4503599627370496") -> None:
+    """By default, accepts every loss."""
+    Clustermapctl(cluster).run_command(f"restore finish {options}")
+
+
+def restore_cluster(
+    cluster: Cluster,
+    *arguments: object,
+    kept_members: Iterable[Member] = (),
+    member: Member | None = None,
+    finishes: bool = True,
+) -> Any:
+    """Kills all members, deletes the data directories of all but `kept_members`, and restores on `member`.
+
+    That is by default the first. Starts the new generation's members, which replace `cluster.members`, and returns the
+    printed summary with the field `warnings`. The flag `pause` stays set.
+    """
+    cluster.kill_nodes()
+    for lost_member in set(cluster.members) - set(kept_members):
+        erase_member(lost_member, keeps_side_files=True)
+    process = run_restore(member or cluster.members[0], *arguments)
+    summary = json.loads(process.stdout) | {"warnings": process.stderr}
+    cluster.members = [other for other in cluster.members if str(other.id) in summary["members"]]
+    cluster.start()
+    if finishes:
+        finish_restore(cluster)
+    return summary
