@@ -19,8 +19,10 @@
 #include "config/toml_file.h"
 #include "file_owner.h"
 #include "net/denied_keys.h"
+#include "net/event_loop.h"
 #include "os/files.h"
 #include "records/sha256.h"
+#include "replica/server/start_permit.h"
 
 namespace clustermap::server {
 namespace {
@@ -287,8 +289,10 @@ void create_cluster_directory(const fs::path& directory, const std::vector<std::
   const std::string admin_token_sha256 = encode_hex(to_view(compute_sha256({admin_token})));
   fs::create_directories(directory);
   for (int64_t id = 1; id <= std::ssize(members); ++id) {
-    cluster.write_node(make_member_name(static_cast<MemberId>(id)),
-                       toml::table{{"member_id", id}, {"admin_token_sha256", admin_token_sha256}});
+    const fs::path member_directory =
+        cluster.write_node(make_member_name(static_cast<MemberId>(id)),
+                           toml::table{{"member_id", id}, {"admin_token_sha256", admin_token_sha256}});
+    replica::write_start_permit(member_directory, net::get_unix_time_ms());
   }
   cluster.write_authority();
   os::write_file(directory / "admin.token", admin_token + "\n");
@@ -316,7 +320,7 @@ fs::path create_joining_member(const fs::path& directory, MemberId member_id, co
   cluster.get_members().insert(id, net::format_endpoint(require_node_endpoint(net::parse_member_endpoint(address))));
   fs::path member_directory =
       cluster.write_node(make_member_name(member_id), toml::table{{"member_id", member_id}, {"joins_cluster", true}});
-  // With their old list, a minority that is installed again from these directories would start a new cluster.
+  // A member that is installed again from these directories must recover from the new one too.
   cluster.update_member_configs();
   cluster.write_inventory();
   return member_directory;

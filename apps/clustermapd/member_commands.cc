@@ -7,6 +7,7 @@
 #include "net/event_loop.h"
 #include "node.h"
 #include "replica/server/member_files.h"
+#include "replica/server/start_permit.h"
 
 namespace clustermap::server {
 namespace {
@@ -68,6 +69,20 @@ void adopt_member(const fs::path& config_file) {
              is_adopted ? "is adopted; it recovers from its peers at the next start" : "is neither a copy nor retired");
 }
 
+// The member may be running, and notices the permit by itself.
+void permit_start(const fs::path& config_file) {
+  const NodeConfig config = load_node_config(config_file);
+  if (config.member_id == 0 || config.joins_cluster)
+    throw std::runtime_error(config.file.string() + " does not belong to a member that `init` has created");
+  switch_to_owner(config.file.parent_path(), RootAccess::kKeep);
+  if (replica::read_recorded_members(config)) {
+    throw std::runtime_error(fmt::format(
+        "cluster {} has started before; if its data is lost, run `clustermapd backup restore`", config.cluster_id));
+  }
+  replica::write_start_permit(config.file.parent_path(), net::get_unix_time_ms());
+  fmt::print("the members may create an empty cluster within one hour\n");
+}
+
 }  // namespace
 
 void add_member_commands(CLI::App& app) {
@@ -76,7 +91,8 @@ void add_member_commands(CLI::App& app) {
     std::string directory;
   };
   const auto options = std::make_shared<Options>();
-  CLI::App* member = app.add_subcommand("member", "Move a stopped member's store")->require_subcommand(1);
+  CLI::App* member =
+      app.add_subcommand("member", "Move a stopped member's store, or permit a first start")->require_subcommand(1);
   const auto add_command = [&](const std::string& name, const std::string& description) {
     CLI::App* command = member->add_subcommand(name, description);
     command->add_option("--config", options->config_file, "The member's config.toml")->required();
@@ -86,6 +102,8 @@ void add_member_commands(CLI::App& app) {
       ->callback([options] { export_member(options->config_file, fs::absolute(options->directory)); })
       ->add_option("directory,--output", options->directory, "The directory to create")
       ->required();
+  add_command("permit", "Declare that this cluster has never run, after the permit of `init` has expired")
+      ->callback([options] { permit_start(options->config_file); });
   add_command("adopt", "Declare that no other copy of this store will ever run again")->callback([options] {
     adopt_member(options->config_file);
   });

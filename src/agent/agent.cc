@@ -252,6 +252,8 @@ class Agent final : Environment, client::SessionListener {
     start_service_if_ready();
   }
 
+  void complete_positions(pb::PositionReport& report) override { dispatcher_.append_daemon_proofs(report); }
+
   void start_service_if_ready() {
     if (!admission_ || store_.get_state().epoch == 0 || lacks_resources()) return;
     const Result<map::IpAddress> address = map::parse_ip_address(admission_->observed_address());

@@ -117,6 +117,8 @@ class Core {
   std::optional<Ballot> get_superseding_ballot() const { return superseding_ballot_; }
   // See LogFetcher::prefer_history().
   void prefer_history(Ballot min_ballot) { log_fetcher_.prefer_history(min_ballot); }
+  // The store was empty, and this member has not voted since.
+  bool has_only_fetched_entries() const { return context_.acceptor.has_only_fetched_entries(); }
   // Why the role is kHalted.
   const std::string& get_halt_reason() const { return halt_reason_; }
 

@@ -49,7 +49,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void handle_disconnect(const Error& error) override;
   void handle_history_page(const pb::HistoryPage& page) override;
   void handle_relay_event(const pb::RelayEvent& event) override;
-  void complete_positions(pb::PositionReport& report) { publisher_.collect_positions(report); }
+  void complete_positions(pb::PositionReport& report) override { publisher_.collect_positions(report); }
 
   void update_rack();
   void finish_barriers();

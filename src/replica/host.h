@@ -29,6 +29,8 @@ class Host {
   virtual int64_t get_unix_time_ms() = 0;
   // Of the certificate that this member presents to its peers.
   virtual std::string get_key_sha256() { return {}; }
+  // Whether this member permits the first start of a new cluster. Called only while it has no epoch.
+  virtual bool has_start_permit() { return true; }
   // The message may be lost, duplicated or reordered.
   virtual void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) = 0;
 

@@ -248,6 +248,7 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
   store_.install_snapshot(std::move(completion.snapshot));
   is_state_changed_ = true;
   ++access_version_;
+  generation_guard_.update_stamp();
   credential_change_index_ = store_.get_state().installed_command_index();
   sequencer_.reload_state();
   last_accepted_entry_.reset();
@@ -431,6 +432,7 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
   // A correct leader proposes no results that the sequencer must ignore.
   CHECK_INVARIANT(installation != nullptr || entry.payload().empty() || Sequencer::holds_commands(entry));
   if (installation == nullptr) return;
+  if (may_change_access(*installation)) generation_guard_.update_stamp();
   if (may_change_access(*installation) || changes_token(*installation))
     credential_change_index_ = store_.get_state().installed_command_index();
   command_runner_.handle_installation(*installation);

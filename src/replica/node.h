@@ -2,6 +2,7 @@
 
 #include "replica/command_runner.h"
 #include "replica/forwarder.h"
+#include "replica/generation_guard.h"
 #include "replica/leader.h"
 #include "replica/seal_announcer.h"
 #include "replica/segment_fragments.h"
@@ -20,6 +21,7 @@ struct NodeOptions {
   // commands are admitted from epoch 1 on.
   pb::WriteSet bootstrap_writes;
   Settings settings;
+  std::optional<pb::GenerationStamp> adopted_stamp{};  // See GenerationGuard.
 };
 
 // One replica without its I/O: Paxos, result agreement, sealing, forwarding, read barriers, snapshots and trimming.
@@ -100,6 +102,9 @@ class Node {
   uint64_t get_majority_index_sequence() const { return majority_index_sequence_; }
   uint64_t get_synced_sequence() const { return synced_sequence_; }
   const store::StateStore& get_store() const { return store_; }
+  // The owner passes every peer message through it before handle_peer_message().
+  GenerationGuard& get_generation_guard() { return generation_guard_; }
+  const GenerationGuard& get_generation_guard() const { return generation_guard_; }
   const paxos::Core& get_core() const { return *core_; }
   const SnapshotExchange& get_snapshot_exchange() const { return snapshots_; }
 
@@ -154,6 +159,7 @@ class Node {
   MemberTable members_;
   ClusterClock clock_{options_.member_id, host_};
   Context context_;
+  GenerationGuard generation_guard_{context_, buffer_, options_.adopted_stamp};
   CommandRunner command_runner_;
   Forwarder forwarder_;
   SealAnnouncer chosen_seal_announcer_{context_, Stage::kChosen};

@@ -100,13 +100,16 @@ EpochNumber get_highest_conflicting_epoch(const Judgement& judgement) {
   return epoch;
 }
 
-Step make_cache_step(const Answer& answer) {
+Step make_cache_step(const Judgement& judgement) {
+  const Answer& answer = judgement.conflicts.front();
   const std::string source =
       has_whole_map(answer)
           ? fmt::format("the cache directory of {} on host {}", answer.subscriber(), answer.host())
           : fmt::format("a store, a backup or an agent's cache that has epoch {}", answer.position().epoch());
-  return {"clustermapd backup restore --config config.toml --cache DIRECTORY",
-          "on a stopped member, restores again; DIRECTORY is a copy of " + source};
+  return {
+      fmt::format("clustermapd backup restore --config config.toml --cache DIRECTORY --source DIRECTORY --members {}",
+                  fmt::join(judgement.member_ids, ",")),
+      "on a stopped member, restores again; DIRECTORY is a copy of " + source};
 }
 
 Step make_counters_step(const MinimumCounters& minimum) {
@@ -145,6 +148,10 @@ Judgement judge_restore(const RecordReader& records, const pb::PositionReport& r
   const std::set<DaemonId> reliable_ids(report.reliable_daemon_ids().begin(), report.reliable_daemon_ids().end());
   std::ranges::set_difference(judgement.state.up_daemon_ids(), reliable_ids,
                               std::back_inserter(judgement.missing_daemon_ids));
+  records.scan_records(map::kMemberPrefix, {}, [&](std::string_view key, std::string_view) {
+    judgement.member_ids.push_back(map::parse_key_number(key));
+    return true;
+  });
   const EpochNumber first_epoch = ancestry.sources().empty() ? 0 : ancestry.sources().rbegin()->next_epoch();
   judgement.minimum_counters =
       find_minimum_counters(read_generation(records), first_epoch, judgement.state.highest_skipped_pool_id(), report);
@@ -188,7 +195,7 @@ std::string describe_judgement(const Judgement& judgement) {
 
 std::vector<Step> list_next_steps(const Judgement& judgement) {
   std::vector<Step> steps;
-  if (!judgement.conflicts.empty()) steps.push_back(make_cache_step(judgement.conflicts.front()));
+  if (!judgement.conflicts.empty()) steps.push_back(make_cache_step(judgement));
   if (judgement.minimum_counters) {
     steps.push_back(make_counters_step(*judgement.minimum_counters));
     return steps;

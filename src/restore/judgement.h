@@ -25,6 +25,7 @@ struct Judgement {
   std::vector<DaemonId> missing_daemon_ids{};  // Up in the source, and without a reliable answer. Ascending.
   // Present if an answer has reached a counter of this generation, which only a wrong clock causes.
   std::optional<MinimumCounters> minimum_counters{};
+  std::vector<MemberId> member_ids{};  // Of this generation.
 
   // False if changes are discarded, or if no daemon was up that could prove anything.
   bool can_become_complete() const { return !state.has_discarded_changes() && !state.up_daemon_ids().empty(); }

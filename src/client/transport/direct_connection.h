@@ -70,7 +70,7 @@ class DirectConnection final : private SessionListener {
   void handle_history_page(const pb::HistoryPage& page) override { owner_.handle_history_page(page); }
   const RecordReader* get_revocations() const override { return &owner_.get_revocations(); }
   void handle_relay_event(const pb::RelayEvent& event) override;
-  void complete_positions(pb::PositionReport& report);
+  void complete_positions(pb::PositionReport& report) override;
 
   Owner& owner_;
   CacheWriter* cache_;

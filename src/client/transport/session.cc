@@ -7,6 +7,7 @@
 #include "base/features.h"
 #include "client/transport/session_link.h"
 #include "feed/notice_age.h"
+#include "feed/position_table.h"
 #include "net/ed25519.h"
 #include "protocol/revocations.h"
 #include "protocol/subscriber_handshake.h"
@@ -150,6 +151,16 @@ class Session::Implementation final : public LinkOwner {
           key_->sign_message(make_signed_hello_message(link.get_channel_binding(), signed_hello.hello())));
     }
     link.send_request(request);
+    if (effect.restoring_generation.empty()) return;
+    for (const pb::SubscriberRequest& part : report_positions(effect.restoring_generation)) link.send_request(part);
+  }
+
+  std::vector<pb::SubscriberRequest> report_positions(const std::string& restoring_generation) {
+    pb::PositionReport report;
+    report.set_restoring_generation(restoring_generation);
+    *report.add_answers()->mutable_position() = epoch_ ? feed::make_position(epoch_->state) : pb::MapPosition();
+    listener_.complete_positions(report);
+    return feed::split_report(report);
   }
 
   void perform_effect(effect::SendRequest& effect) {
@@ -172,6 +183,10 @@ class Session::Implementation final : public LinkOwner {
   }
 
   void perform_effect(const effect::DeliverEvent& effect) {
+    if (effect.event.has_report_positions()) {
+      for (auto& part : report_positions(effect.event.report_positions())) subscriber_.send_request(std::move(part));
+      return;
+    }
     if (!effect.event.has_history_page()) return listener_.handle_relay_event(effect.event);
     listener_.handle_history_page(effect.event.history_page());
   }

@@ -49,6 +49,9 @@ class SessionListener {
   virtual const RecordReader* get_revocations() const { return nullptr; }
   // Answers request_history(). `page` is unverified.
   virtual void handle_history_page(const pb::HistoryPage& /*page*/) {}
+  // A restoring generation asks for `report`, whose only answer so far is the session's epoch. The listener adds its
+  // high-water mark, or what it knows of the subscribers below it.
+  virtual void complete_positions(pb::PositionReport& /*report*/) {}
   // `agent_admission`, `barrier_epoch`, `disconnect` (before handle_disconnect()), and any other event of the feeding
   // connection that the session does not consume.
   virtual void handle_relay_event(const pb::RelayEvent& /*event*/) {}

@@ -82,10 +82,10 @@ pb::PaxosConfiguration select_seed_members(const NodeConfig& config,
   if (has_later_member && std::ranges::any_of(members, is_removed)) return get_configured_members(config);
   pb::PaxosConfiguration configuration;
   *configuration.mutable_members() = members;
-  if (!has_later_member || !recorded_members->has_highest_removed_id()) return configuration;
-  // A removed member can offer the history from before a restore. The later ones are learners here, so that they are
-  // asked, but do not change the majority by which a loss of data is judged.
-  MemberId highest_id = recorded_members->highest_removed_id();
+  if (!has_later_member) return configuration;
+  // The later members are learners here, so that they are asked, but do not change the majority by which a loss of
+  // data is judged.
+  MemberId highest_id = 0;
   for (const pb::PaxosMember& member : members) highest_id = std::max<MemberId>(highest_id, member.id());
   for (const pb::PaxosConfiguration configured = get_configured_members(config);
        const auto& member : configured.members()) {

@@ -9,7 +9,6 @@ import pytest
 from harness import wait_until
 from harness.cluster import BINARY_DIRECTORY
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.power_loss import mount_loop_disk, requires_root
 from harness.replica_connection import (
     create_daemons,
@@ -107,11 +106,8 @@ def test_member_without_a_store_waits_for_space(create_cluster, tmp_path):
         assert "store_damaged" not in list_warning_codes(member)
 
 
-NO_REMOVED_ID = mark_known_issue("without highest_removed_id, an added member may be a removed one of an old history")
-
-
-@pytest.mark.parametrize("has_removed_id", [True, pytest.param(False, marks=NO_REMOVED_ID)])
-def test_empty_member_recovers_from_the_additions_in_its_updated_config(create_cluster, has_removed_id):
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_empty_member_recovers_from_the_additions_in_its_updated_config(create_cluster, has_checksum):
     cluster = create_cluster(member_count=1)
     first = cluster.members[0]
 
@@ -134,10 +130,9 @@ def test_empty_member_recovers_from_the_additions_in_its_updated_config(create_c
     wait_until(lambda: members_file.exists() and failed.address.encode() in members_file.read_bytes(), "members.bin")
     # As if the member had been down during the next additions.
     recorded_members = members_file.read_bytes()
-    if not has_removed_id:
-        # Release 0.4 wrote neither the checksum nor that field.
-        assert recorded_members.endswith(b"\x70\x00")
-        recorded_members = recorded_members[34:-2]
+    if not has_checksum:
+        # Release 0.4 wrote only the members.
+        recorded_members = recorded_members[34:].removesuffix(b"\x70\x00")
     for _ in range(3):
         added = add_member()
     create_daemons(cluster, [0])
@@ -149,8 +144,5 @@ def test_empty_member_recovers_from_the_additions_in_its_updated_config(create_c
     subprocess.run(command, input=added.get("/v1/status").body, check=True)
 
     failed.start()
-    if not has_removed_id:
-        wait_until(lambda: read_replica_status(failed), "the start of the replica")
-        check_promise(is_reached_within(lambda: read_replica_status(failed).quorum, 4), "the member does not recover")
     cluster.wait_for_leader()
     assert list_daemon_ids(failed) == [0]

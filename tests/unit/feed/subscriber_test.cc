@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/generation.h"
 #include "unit/client/epoch_builder.h"
 
 namespace clustermap::feed {
@@ -129,6 +130,59 @@ TEST_F(SubscriberTest, TriesTheNextRelayIfTheAdmissionOfAStandbyTakesSeconds) {
     advance_time(800ms);
   }
   EXPECT_GT(newest_link_id, link_id);
+}
+
+// The subscriber has adopted generation 20 with a snapshot.
+class GenerationOrderTest : public SubscriberTest {
+ protected:
+  GenerationOrderTest() {
+    receive_greeting(2);
+    receive_heartbeat(2);
+    receive_snapshot(make_generation(20));
+  }
+
+  static std::string make_generation(uint64_t number, char random_byte = 'a') {
+    return encode_generation(create_generation(0, number - 1, std::string(kGenerationIdBytes, random_byte)));
+  }
+
+  void receive_snapshot(const std::optional<std::string>& generation) {
+    builder.write_record(kGenerationKeys[0], generation);
+    SnapshotEncoder encoder(builder.seal_snapshot()->state, kPublishedSections);
+    receive_event([&](auto& event) { *event.mutable_snapshot_chunk() = encoder.encode_next_chunk(); });
+  }
+
+  void reconnect_to_relay(const std::string& generation, bool is_restoring = false) {
+    while (newest_link_id == link_id) advance_time(100ms);
+    subscriber->handle_connect(link_id = newest_link_id, now);
+    sent_hello.Clear();
+    receive_event([&](auto& event) {
+      event.mutable_greeting()->set_protocol_version(2);
+      event.mutable_greeting()->set_generation(generation);
+      event.mutable_greeting()->set_is_restoring(is_restoring);
+    });
+  }
+};
+
+TEST_F(GenerationOrderTest, RefusesAHigherEpochOfAnEarlierOrRivalGeneration) {
+  for (const auto& generation :
+       std::vector<std::optional<std::string>>{make_generation(19), make_generation(20, 'b'), {}}) {
+    error = {};
+    receive_snapshot(generation);
+    EXPECT_EQ(error.code, ErrorCode::kEpochRegression);
+    reconnect_to_relay("");
+    EXPECT_EQ(sent_hello.position().generation(), make_generation(20));
+    receive_heartbeat(2);
+  }
+  receive_snapshot(make_generation(21));
+  EXPECT_TRUE(status.is_connected);
+}
+
+TEST_F(GenerationOrderTest, AnswersAnEarlierGenerationOnlyIfThatIsRestoring) {
+  subscriber->handle_close(link_id, {ErrorCode::kConnectionClosed, ""}, now);
+  reconnect_to_relay(make_generation(19));
+  EXPECT_FALSE(sent_hello.has_client_name());
+  reconnect_to_relay(make_generation(19), /*is_restoring=*/true);
+  EXPECT_TRUE(sent_hello.has_position());
 }
 
 // The epochs 3, 4 and 5 add a record, delete it and add another.
