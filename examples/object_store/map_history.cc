@@ -41,15 +41,9 @@ void MapHistory::record_boots(const clustermap::EpochUpdate& update) {
   }
 }
 
-bool MapHistory::has_received_epochs(Epoch first_epoch, const clustermap::ClusterMap& first_known_map) const {
-  const Epoch first_known_epoch = first_known_map.get_epoch();
-  const auto range = std::ranges::find_if(epoch_ranges, [first_epoch](const auto& other) {
-    return other.first <= first_epoch && first_epoch <= other.second;
-  });
-  if (range == epoch_ranges.end()) return false;
-  if (range->second >= first_known_epoch) return true;
-  // A restore sets the flag pause.
-  return first_known_map.has_flag("pause") && range + 1 != epoch_ranges.end() && range[1].first >= first_known_epoch;
+bool MapHistory::has_received_epochs(Epoch first_epoch, Epoch last_epoch) const {
+  return std::ranges::any_of(
+      epoch_ranges, [=](const auto& range) { return range.first <= first_epoch && last_epoch <= range.second; });
 }
 
 uint32_t MapHistory::find_lowest_min_size(clustermap::PoolId pool_id, Epoch first_epoch) const {

@@ -23,9 +23,8 @@ struct MapHistory {
   std::map<clustermap::DaemonId, Epoch> earliest_boot_epochs;
 
   void record_update(const clustermap::EpochUpdate& update);
-  // Whether the process has received every epoch from `first_epoch` through `first_known_map`, except for the gap that
-  // a restore leaves before that map.
-  bool has_received_epochs(Epoch first_epoch, const clustermap::ClusterMap& first_known_map) const;
+  // Whether the process has received every epoch from `first_epoch` through `last_epoch`. A restore leaves a gap.
+  bool has_received_epochs(Epoch first_epoch, Epoch last_epoch) const;
   // Returns the lowest min_size of the pool since `first_epoch`, or UINT32_MAX if the process has seen none.
   uint32_t find_lowest_min_size(clustermap::PoolId pool_id, Epoch first_epoch) const;
 

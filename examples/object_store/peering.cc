@@ -189,60 +189,73 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
   const ClusterMap first_map = fetch_retained_map(first_known_epoch);
   first_known_epoch = first_map.get_epoch();
   // Without a complete copy, nothing shows since when the PG may have served, or how many of its disks were replaced.
-  const uint32_t min_size = started_epoch == 0 ? 1 : find_lowest_min_size(first_epoch, first_map);
-  // A removed daemon counts as lost, as in check_interval().
-  std::set<DaemonId> missing_ids = list_removed_daemons(first_epoch, first_map, map);
-  bool are_all_lost = true;
-  for (const DaemonId id : list_ids(ids)) {
-    const clustermap::DaemonDetails daemon = map.find_daemon_details(id).value();
-    if (const auto copy = copies_.find(id); copy == copies_.end()) {
-      are_all_lost &= daemon.lost_epoch > daemon.up_from_epoch;
-    } else {
-      const auto first_daemon = first_map.find_daemon_details(id);
-      // A restored map lacks the boots since its backup, including those with an earlier disk.
-      const bool has_replaced_disk = copy->second.created_epoch > first_epoch &&
-                                     has_booted_before(id, std::min(copy->second.created_epoch, first_known_epoch));
-      const bool is_new = (!first_daemon || first_daemon->up_from_epoch == 0) && !has_replaced_disk;
-      const bool was_absent = std::ranges::any_of(copy->second.absences, [&](const auto& absence) {
-        return absence.first < first_known_epoch && first_epoch < absence.second;
-      });
-      // A daemon that was created again after a restore records an absence, because its record names no process.
-      if (is_new || (!was_absent && copy->second.created_epoch <= first_epoch)) continue;
-      are_all_lost &= daemon.lost_epoch > first_epoch;
-    }
-    missing_ids.insert(id);
-  }
-  // As in check_interval(), for an interval of the missing daemons and one whose disk may be a snapshot.
-  const auto has_restarted = [&](const auto& entry) {
+  const uint32_t min_size = started_epoch == 0 ? 1 : find_lowest_min_size(first_epoch, first_known_epoch);
+  const std::map<DaemonId, bool> is_lost_by_id = list_missing_daemons(first_epoch, first_map, map);
+  // As in check_interval(), the disk of a restarted daemon may be a snapshot, and needs a second answer.
+  const bool has_restarted_daemon = std::ranges::any_of(copies_, [&](const auto& entry) {
     return entry.second.first_boot_epoch > std::max(first_epoch, entry.second.created_epoch) &&
-           !missing_ids.contains(entry.first);
-  };
-  const auto is_expected = [&](DaemonId id) {
-    const auto daemon = map.find_daemon_details(id);
-    return daemon && is_answer_expected(map, id, daemon->up_from_epoch);
-  };
-  if (missing_ids.size() + 1 == min_size && std::ranges::any_of(copies_, has_restarted) &&
-      std::ranges::any_of(missing_ids, is_expected)) {
-    throw std::runtime_error("it needs one of the daemons " + Json(missing_ids).dump() +
-                             ", which may have served with a restarted one before epoch " +
-                             std::to_string(first_known_epoch) + ", until they are down and out");
-  }
-  if (missing_ids.size() < min_size || are_all_lost) return;
-  throw std::runtime_error("it needs all but " + std::to_string(min_size - 1) + " of the daemons " +
-                           Json(missing_ids).dump() + ", which may have served before epoch " +
-                           std::to_string(first_known_epoch));
+           !is_lost_by_id.contains(entry.first);
+  });
+  const uint32_t max_missing_count = min_size - std::min(min_size, has_restarted_daemon ? 2U : 1U);
+  if (is_lost_by_id.size() <= max_missing_count ||
+      std::ranges::all_of(std::views::values(is_lost_by_id), std::identity()))
+    return;
+  const auto missing_ids = std::views::keys(is_lost_by_id);
+  throw std::runtime_error("it needs all but " + std::to_string(max_missing_count) + " of the daemons " +
+                           Json(std::vector(missing_ids.begin(), missing_ids.end())).dump() +
+                           ", which may have served before epoch " + std::to_string(first_known_epoch));
 }
 
-// Returns the fewest daemons that may have served from `first_epoch` until `first_known_map`. That is 1 unless a
-// process has received those epochs, because min_size may have been lowered and raised again.
-uint32_t Peering::find_lowest_min_size(Epoch first_epoch, const ClusterMap& first_known_map) const {
+// Returns the daemons with a disk that may have served from `first_epoch` until `first_known_map` and has not answered,
+// and for each whether `map` shows it as lost.
+std::map<DaemonId, bool> Peering::list_missing_daemons(Epoch first_epoch, const ClusterMap& first_known_map,
+                                                       const ClusterMap& map) const {
+  const Epoch first_known_epoch = first_known_map.get_epoch();
+  const auto has_answered_throughout = [&](DaemonId id) {
+    return copies_.contains(id) && copies_.at(id).created_epoch <= first_epoch &&
+           std::ranges::none_of(copies_.at(id).absences, [&](const auto& absence) {
+             return absence.first < first_known_epoch && first_epoch < absence.second;
+           });
+  };
+  std::map<DaemonId, bool> is_lost_by_id;
+  const auto add_daemon = [&](DaemonId id, bool is_lost) {
+    is_lost_by_id.try_emplace(id, true).first->second &= is_lost;
+  };
+  // A removed disk is lost unless it has a tombstone.
+  for (const DaemonId id : list_removed_daemons(first_epoch, first_known_map, map)) add_daemon(id, true);
+  for (const clustermap::Tombstone& tombstone : map.list_tombstones()) {
+    if (tombstone.epoch > first_epoch && !has_answered_throughout(tombstone.id))
+      add_daemon(tombstone.id, tombstone.is_lost);
+  }
+  for (const clustermap::DaemonInfo& daemon : map.list_daemons()) {
+    const auto copy = copies_.find(daemon.id);
+    if (copy == copies_.end()) {
+      add_daemon(daemon.id, map.is_daemon_lost(daemon.id, daemon.up_from_epoch));
+      continue;
+    }
+    const auto first_daemon = first_known_map.find_daemon(daemon.id);
+    // A restored map lacks the boots since its backup, including those with an earlier disk.
+    const bool has_replaced_disk =
+        copy->second.created_epoch > first_epoch &&
+        has_booted_before(daemon.id, std::min(copy->second.created_epoch, first_known_epoch));
+    // A daemon that was created again after a restore records an absence, because its record names no process.
+    const bool is_new = (!first_daemon || first_daemon->up_from_epoch == 0) && !has_replaced_disk;
+    if (!is_new && !has_answered_throughout(daemon.id))
+      add_daemon(daemon.id, map.is_daemon_lost(daemon.id, first_epoch));
+  }
+  return is_lost_by_id;
+}
+
+// Returns the fewest daemons that may have served from `first_epoch` until `first_known_epoch`. That is 1 unless a
+// process has received those epochs, which none has across a restore: min_size may have been lowered and raised again.
+uint32_t Peering::find_lowest_min_size(Epoch first_epoch, Epoch first_known_epoch) const {
   uint32_t min_size = pg_.pool.min_size;
   bool is_history_known = false;
   for (const auto& [id, copy] : copies_) {
     min_size = std::min(min_size, copy.map_history.find_lowest_min_size(pg_.id.pool_id, first_epoch));
     // An epoch before the boot may be from the cache.
     is_history_known |=
-        copy.first_boot_epoch <= first_epoch && copy.map_history.has_received_epochs(first_epoch, first_known_map);
+        copy.first_boot_epoch <= first_epoch && copy.map_history.has_received_epochs(first_epoch, first_known_epoch);
   }
   return is_history_known ? min_size : 1;
 }
@@ -271,15 +284,9 @@ std::set<DaemonId> Peering::list_removed_daemons(Epoch first_epoch, const Cluste
   return ids;
 }
 
-// Whether daemon `id` has not answered, is up or in, and was not marked lost after `epoch`.
-bool Peering::is_answer_expected(const ClusterMap& map, DaemonId id, Epoch epoch) const {
-  const auto daemon = map.find_daemon_details(id);
-  return !copies_.contains(id) && daemon && daemon->lost_epoch <= epoch && (daemon->is_in || daemon->is_up);
-}
-
 // Every acting daemon has every acknowledged write of its interval, so one process that has run since suffices.
-// A restarted daemon cannot tell whether its disk has returned to a snapshot. It needs a second answer, unless no other
-// daemon is expected to return.
+// A restarted daemon cannot tell whether its disk has returned to a snapshot. It needs a second answer, unless every
+// other daemon is lost. That a daemon is down and out says nothing about its data.
 void Peering::check_interval(const clustermap::PgInterval& interval) const {
   if (!interval.may_have_served_writes) return;
   const std::vector<DaemonId> ids = list_ids(interval.mapping.acting);
@@ -293,20 +300,14 @@ void Peering::check_interval(const clustermap::PgInterval& interval) const {
     return has_answered(id) && copies_.at(id).first_boot_epoch <= interval.first_epoch;
   };
   const ClusterMap newest_map = pg_.client.get_map();
-  const auto is_lost = [&](DaemonId id) {
-    const auto daemon = newest_map.find_daemon_details(id);
-    return !daemon || daemon->lost_epoch > interval.last_epoch;
+  const auto has_answered_or_is_lost = [&](DaemonId id) {
+    return has_answered(id) || newest_map.is_daemon_lost(id, interval.last_epoch);
   };
-  const auto has_answered_or_is_lost = [&](DaemonId id) { return has_answered(id) || is_lost(id); };
-  if (std::ranges::any_of(ids, has_run_since) || std::ranges::all_of(ids, has_answered_or_is_lost)) return;
-  if (const auto answer_count = std::ranges::count_if(ids, may_be_complete); answer_count > 0) {
-    const auto is_expected = [&](DaemonId id) { return is_answer_expected(newest_map, id, interval.last_epoch); };
-    if (answer_count > 1 || std::ranges::none_of(ids, is_expected)) return;
-    throw std::runtime_error("it needs a second of the daemons " + Json(ids).dump() +
-                             ", which may have served in epoch " + std::to_string(interval.last_epoch) +
-                             ", until the missing ones are down and out");
-  }
-  throw std::runtime_error("it needs one of the daemons " + Json(ids).dump() + ", which may have served in epoch " +
+  const auto answer_count = std::ranges::count_if(ids, may_be_complete);
+  if (answer_count > 1 || std::ranges::any_of(ids, has_run_since) || std::ranges::all_of(ids, has_answered_or_is_lost))
+    return;
+  throw std::runtime_error(std::string(answer_count == 0 ? "it needs one" : "it needs a second") + " of the daemons " +
+                           Json(ids).dump() + ", which may have served in epoch " +
                            std::to_string(interval.last_epoch));
 }
 

@@ -30,11 +30,12 @@ class Peering {
   bool try_skip_past_intervals();
   ClusterMap fetch_retained_map(Epoch first_epoch) const;
   void query_all_daemons(Epoch first_known_epoch);
-  uint32_t find_lowest_min_size(Epoch first_epoch, const ClusterMap& first_known_map) const;
+  std::map<DaemonId, bool> list_missing_daemons(Epoch first_epoch, const ClusterMap& first_known_map,
+                                                const ClusterMap& map) const;
+  uint32_t find_lowest_min_size(Epoch first_epoch, Epoch first_known_epoch) const;
   bool has_booted_before(DaemonId id, Epoch epoch) const;
   std::set<DaemonId> list_removed_daemons(Epoch first_epoch, const ClusterMap& first_known_map,
                                           const ClusterMap& map) const;
-  bool is_answer_expected(const ClusterMap& map, DaemonId id, Epoch epoch) const;
   void check_interval(const clustermap::PgInterval& interval) const;
   std::vector<std::string> list_outdated_objects(DaemonId id) const;
   std::vector<DaemonId> choose_acting_set() const;

@@ -31,11 +31,18 @@ struct DaemonInfo {
 struct DaemonDetails : DaemonInfo {
   // The highest epoch that the daemon has passed to Client::confirm_alive(), or 0.
   Epoch alive_through_epoch = 0;
-  // An operator has declared that the data which the daemon had before this epoch is lost. 0 if that never happened.
+  // The data which the daemon had before this epoch is lost or released, or 0. See ClusterMap::is_daemon_lost().
   Epoch lost_epoch = 0;
   std::string public_key;   // Base64. Empty if it has none.
   std::string instance_id;  // The process of the latest boot.
   bool is_full = false;     // Its status reports show it 95% full. Send it no new data.
+};
+
+// The disks of a replaced or removed daemon that an operator has not released yet. They may hold acknowledged writes.
+struct Tombstone {
+  DaemonId id = 0;
+  Epoch epoch = 0;       // From this epoch on, the daemon has had none of them.
+  bool is_lost = false;  // An operator has declared all of them lost.
 };
 
 struct PoolInfo {
@@ -109,6 +116,11 @@ class ClusterMap {
   std::optional<DaemonInfo> find_daemon(DaemonId daemon_id) const;
   std::optional<DaemonDetails> find_daemon_details(DaemonId daemon_id) const;
   std::vector<DaemonInfo> list_daemons() const;
+  std::vector<Tombstone> list_tombstones() const;
+  // Whether peering may stop waiting for the data that the daemon had in `epoch`: an operator has since marked it lost
+  // or released its disk. A daemon that is down, out, replaced or removed is not lost for that reason. Use the newest
+  // map.
+  bool is_daemon_lost(DaemonId daemon_id, Epoch epoch) const;
   std::optional<PoolInfo> find_pool(PoolId pool_id) const;
   std::optional<PoolInfo> find_pool(std::string_view pool_name) const;
   std::vector<PoolInfo> list_pools() const;

@@ -91,6 +91,13 @@ typedef struct clustermap_daemon {
   bool is_full;                           /* Its status reports show it 95% full. Send it no new data. */
 } clustermap_daemon;
 
+/* The disks of a replaced or removed daemon that an operator has not released yet. */
+typedef struct clustermap_tombstone {
+  uint32_t id;
+  uint64_t epoch; /* From this epoch on, the daemon has had none of them. */
+  bool is_lost;
+} clustermap_tombstone;
+
 typedef struct clustermap_pool {
   uint32_t id;
   uint32_t pg_count;
@@ -158,10 +165,15 @@ uint64_t clustermap_get_epoch(const clustermap_map* map);
 void clustermap_get_hashes(const clustermap_map* map, uint8_t* hash, uint8_t* parent_hash);
 
 clustermap_error clustermap_find_daemon(const clustermap_map* map, uint32_t daemon_id, clustermap_daemon* daemon);
+/* Sets `*is_lost` if peering may stop waiting for the data that the daemon had in `epoch`. */
+clustermap_error clustermap_is_daemon_lost(const clustermap_map* map, uint32_t daemon_id, uint64_t epoch,
+                                           bool* is_lost);
 clustermap_error clustermap_find_pool(const clustermap_map* map, const char* pool_name, clustermap_pool* pool);
 clustermap_error clustermap_find_pool_by_id(const clustermap_map* map, uint32_t pool_id, clustermap_pool* pool);
 /* These set `*count` also with CLUSTERMAP_BUFFER_TOO_SMALL. */
 clustermap_error clustermap_list_daemon_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count);
+clustermap_error clustermap_list_tombstones(const clustermap_map* map, clustermap_tombstone* tombstones,
+                                            size_t capacity, size_t* count);
 clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count);
 /* `scope` is "cluster", "rack:NAME" or "host:NAME". */
 clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set);

@@ -27,6 +27,7 @@ struct PgInterval {
   uint32_t min_size = 0;
   // False if fewer than `min_size` daemons were acting, or if the primary did not confirm within the interval that it
   // was alive through `first_epoch`. A primary must therefore wait for that confirmation before it serves.
+  // If true, peering must wait for the daemons of `mapping.acting` unless ClusterMap::is_daemon_lost(id, last_epoch).
   bool may_have_served_writes = false;
 };
 

@@ -4,10 +4,10 @@
 #include <set>
 
 #include "balancer/pg_table.h"
+#include "map/copies.h"
 #include "map/keys.h"
 #include "map/placement.h"
 #include "map/record_codec.h"
-#include "map/withdrawal.h"
 
 namespace clustermap::balancer {
 namespace {

@@ -13,8 +13,9 @@
 namespace clustermap {
 
 // The numbers are those of the bits in a FeatureMask, and never change.
-enum class Feature : uint8_t { kActingSets, kGradualSplits, kClientAssignment };
-inline constexpr std::array<std::string_view, 3> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment"};
+enum class Feature : uint8_t { kActingSets, kGradualSplits, kClientAssignment, kTombstones };
+inline constexpr std::array<std::string_view, 4> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment",
+                                                                  "tombstones"};
 
 using FeatureMask = uint64_t;
 inline constexpr FeatureMask kSupportedFeatures = (FeatureMask{1} << kFeatureNames.size()) - 1;

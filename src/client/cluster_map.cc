@@ -11,6 +11,7 @@
 #include "map/keys.h"
 #include "map/placement.h"
 #include "map/record_codec.h"
+#include "map/tombstones.h"
 
 namespace clustermap::inline v1 {
 namespace {
@@ -61,6 +62,10 @@ DaemonInfo convert_daemon(const fb::Daemon& record) {
           .is_in = daemon.is_in,
           .addresses = std::move(daemon.addresses),
           .up_from_epoch = daemon.up_from_epoch};
+}
+
+Tombstone convert_tombstone(const fb::Tombstone& record) {
+  return {record.id(), map::get_retirement_epoch(record), map::are_all_disks_lost(record)};
 }
 
 PoolInfo convert_pool(const fb::Pool& pool) {
@@ -150,6 +155,17 @@ std::optional<DaemonDetails> ClusterMap::find_daemon_details(DaemonId daemon_id)
 
 std::vector<DaemonInfo> ClusterMap::list_daemons() const {
   return list_records(*state_, map::kDaemonPrefix, convert_daemon);
+}
+
+std::vector<Tombstone> ClusterMap::list_tombstones() const {
+  return list_records(*state_, map::kTombstonePrefix, convert_tombstone);
+}
+
+bool ClusterMap::is_daemon_lost(DaemonId daemon_id, Epoch epoch) const {
+  const auto* daemon = find_table<fb::Daemon>(*state_, map::make_daemon_key(daemon_id));
+  const auto* tombstone = find_table<fb::Tombstone>(*state_, map::make_tombstone_key(daemon_id));
+  if (tombstone != nullptr && tombstone->lost_epoch() > epoch) return true;
+  return daemon != nullptr ? daemon->lost_epoch() > epoch : tombstone == nullptr;
 }
 
 std::optional<PoolInfo> ClusterMap::find_pool(PoolId pool_id) const {

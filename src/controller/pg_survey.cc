@@ -5,7 +5,7 @@
 
 #include "controller/guarded_records.h"
 #include "map/acting_requests.h"
-#include "map/withdrawal.h"
+#include "map/copies.h"
 
 namespace clustermap::controller {
 namespace {
@@ -54,6 +54,14 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     has_failed_daemon_ |= has_failed(daemon->id());
     if (!map::may_hold_data(*daemon)) return true;
     for (const std::string_view name : map::list_data_classes(*daemon)) used_classes.insert(name);
+    return true;
+  });
+  reader.scan_records(map::kTombstonePrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* tombstone = map::decode_record<fb::Tombstone>(value);
+    if (tombstone == nullptr) return true;
+    for (const fb::RetiredDisk* disk : *tombstone->disks()) {
+      for (const std::string_view name : map::list_data_classes(*disk->daemon())) used_classes.insert(name);
+    }
     return true;
   });
   for (const auto& [id, report] : table_.get_reports()) {
@@ -177,7 +185,7 @@ std::vector<pb::DaemonUsage> PgSurveyor::list_daemon_usage() const {
 
 PgSurvey PgSurveyor::compute_survey() {
   const bool examines_pgs = (has_reports() || has_failed_daemon_) && try_update_pgs();
-  PgSurvey survey{.daemons = list_daemon_usage(), .expects_reports = has_reports() || has_recorded_reports_};
+  PgSurvey survey{.daemons = list_daemon_usage(), .expects_reports = expects_reports()};
   for (const auto& [id, pool] : pools_) {
     PoolSurvey& entry = survey.pools[id];
     if (examines_pgs) entry = sum_pgs(pool, survey.oldest_needed_epoch);

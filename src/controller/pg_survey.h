@@ -42,7 +42,7 @@ class PgSurveyor {
   };
   struct Pool {
     const fb::Pool* record = nullptr;
-    bool is_unused = false;  // No daemon that it has ever been able to use may hold data.
+    bool is_unused = false;  // No current or retired disk that it has ever been able to use may hold data.
     uint32_t min_size = 0;   // As of `pgs`.
     std::vector<PgSummary> pgs{};
 
@@ -63,6 +63,7 @@ class PgSurveyor {
   bool has_reports() const { return !table_.get_reports().empty(); }
   // Whether the map shows that a daemon has reported.
   bool has_recorded_reports() const { return has_recorded_reports_; }
+  bool expects_reports() const { return has_reports() || has_recorded_reports_; }
   bool has_peering_daemon() const { return has_peering_daemon_; }
 
   bool is_mark_down_due(std::optional<DaemonId> id) const { return id && failed_ids_.contains(*id); }

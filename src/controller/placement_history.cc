@@ -28,6 +28,11 @@ void PlacementHistory::add_epoch(const RecordSet& records, EpochNumber epoch,
   }
 }
 
+std::optional<EpochNumber> PlacementHistory::find_epoch_after(ServiceTime time) const {
+  const auto version = std::ranges::upper_bound(versions_, time, {}, &Version::start_time);
+  return version == versions_.end() ? std::nullopt : std::optional(version->first_epoch);
+}
+
 bool PlacementHistory::Version::may_move_pg(Version& previous, const fb::Pool& pool, uint32_t pg) {
   const std::string device_class(map::to_view(pool.device_class()));
   const auto filter =

@@ -40,6 +40,8 @@ class PlacementHistory {
   // Oldest first.
   std::vector<PlacementVersion> copy_versions() const { return {versions_.begin(), versions_.end()}; }
   bool has_epoch(EpochNumber epoch) const { return !versions_.empty() && versions_.front().first_epoch <= epoch; }
+  // Returns the first epoch of the oldest version that started after `time`, or nullopt if there is none.
+  std::optional<EpochNumber> find_epoch_after(ServiceTime time) const;
   // `pool` and `placement` are those of the latest epoch. Returns whether the PG has had another `up` since
   // `decision_epoch`, another `acting` under its current sequence, or another sequence since `notice_epoch`. Between
   // the two epochs, the library decides whether a request survives a change of the sequence.

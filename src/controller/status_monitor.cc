@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "controller/withdrawal_check.h"
+#include "controller/copy_guard.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -84,18 +84,20 @@ void StatusMonitor::start_survey() {
   const auto query = risk_query == nullptr ? std::nullopt : std::optional(*risk_query);
   const bool are_reports_pending = listening_time < kReportArrivalTime;
   SuspectDaemons suspects = list_suspects_();
-  WithdrawalContext context{.epoch = state_.epoch,
-                            .versions = history_.copy_versions(),
-                            .doubtful_ids = std::move(suspects.doubtful_ids),
-                            .awaited_ids = std::move(suspects.awaited_ids),
-                            .are_reports_pending = are_reports_pending,
-                            .has_skipped_epochs = now_ - snapshot_time_ < kReportArrivalTime};
+  CopyGuardContext context{
+      .epoch = state_.epoch,
+      .versions = history_.copy_versions(),
+      .doubtful_ids = std::move(suspects.doubtful_ids),
+      .awaited_ids = std::move(suspects.awaited_ids),
+      .are_reports_pending = are_reports_pending,
+      .has_skipped_epochs = now_ - snapshot_time_ < kReportArrivalTime,
+      .reported_epoch = history_.find_epoch_after(now_ - kReportArrivalTime).value_or(state_.epoch + 1) - 1};
   background_.run_task(
       [this, records = state_.records, table = table_, query, failed_ids = std::move(suspects.failed_ids),
        context = std::move(context)] {
         surveyor_.set_inputs(records, table, context.epoch, failed_ids);
         track_unpeered_pgs(context.versions);
-        auto answer = query ? check_withdrawal(surveyor_, *query, context) : std::nullopt;
+        auto answer = query ? check_copies(surveyor_, *query, context) : std::nullopt;
         return std::pair(surveyor_.compute_survey(), std::move(answer));
       },
       [this, usage_query_ids, query, listening_time, term = term_, start_time = now_](auto result) {

@@ -57,7 +57,7 @@ class StatusMonitor {
   CommandBodies list_fullness_changes() const;
   std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
   // May not call `on_answer`, because the gateway repeats a query: if too many are waiting, for the repetition of one
-  // that is waiting, and as check_withdrawal() describes.
+  // that is waiting, and as check_copies() describes.
   void answer_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
 
  private:

@@ -12,6 +12,7 @@
 #include "map/keys.h"
 #include "map/racks.h"
 #include "map/record_codec.h"
+#include "map/tombstones.h"
 
 namespace clustermap::map {
 namespace {
@@ -66,7 +67,7 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
      [](FieldWriter& writer, const fb::Daemon& daemon) {
        writer.write_value(daemon.fullness() == fb::Fullness::Full);
      }},
-    {{"lost_epoch", kUnsigned, "The epoch of its last `daemon.mark_lost`", kOptional},
+    {{"lost_epoch", kUnsigned, "What it held before this epoch was marked lost, or released", kOptional},
      write_member<&fb::Daemon::lost_epoch>},
     {{"pg_count", kUnsigned,
       "The PGs that are placed on it. Only in `/v1/daemons/ID`, unless the map has millions of PGs", kOptional},
@@ -76,6 +77,72 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
        if (writer.get_details() != nullptr)
          writer.write_value(uint64_t{find_alive_through_epoch(writer.get_records(), daemon.id())});
      }},
+};
+
+void write_retired_disks(FieldWriter& field_writer, const fb::Tombstone& tombstone) {
+  JsonWriter& writer = *field_writer.begin_value();
+  writer.begin_array();
+  for (const fb::RetiredDisk* disk : *tombstone.disks()) {
+    const fb::Daemon& daemon = *disk->daemon();
+    writer.begin_object();
+    writer.write_field("epoch", disk->epoch());
+    writer.write_field("removed", disk->is_removed());
+    writer.write_field("host", to_view(daemon.host()));
+    writer.write_field("rack", to_view(daemon.rack()));
+    writer.write_key("weight").write_decimal(daemon.weight());
+    writer.write_nullable_field("device_class", to_view(daemon.device_class()));
+    writer.write_field("in", daemon.is_in());
+    writer.write_field("public_key", encode_base64(to_view(daemon.public_key())));
+    writer.end_object();
+  }
+  writer.end_array();
+}
+
+constexpr Field kRetiredDiskFields[] = {
+    {"epoch", kUnsigned, "The epoch that retired it"},
+    {"removed", kBoolean, "`daemon.remove` retired it"},
+    {"host", kString},
+    {"rack", kString},
+    {"weight", kNumber, "In TiB"},
+    {"device_class", kString, {}, kNullable},
+    {"in", kBoolean},
+    {"public_key", kString, "In base64"},
+};
+constexpr ValueType kRetiredDisk{.kind = ValueType::Kind::kObject, .name = "RetiredDisk", .fields = kRetiredDiskFields};
+
+constexpr ItemField<fb::Tombstone> kTombstoneFields[] = {
+    {{"id", kInteger32, "The daemon id"}, write_member<&fb::Tombstone::id>},
+    {{"epoch", kUnsigned, "The epoch that retired the latest disk"},
+     [](FieldWriter& writer, const fb::Tombstone& record) {
+       writer.write_value(uint64_t{get_retirement_epoch(record)});
+     }},
+    {{"lost", kBoolean, "`daemon.mark_lost` covers every disk, so peering does not wait"},
+     [](FieldWriter& writer, const fb::Tombstone& record) { writer.write_value(are_all_disks_lost(record)); }},
+    {{"disks", kList<kRetiredDisk>, "Oldest first, each with its daemon's fields of that time"}, write_retired_disks},
+};
+
+void write_command_digests(FieldWriter& writer, const fb::Import& record) {
+  if (writer.get_details() == nullptr) return;
+  std::string digests;
+  const std::string prefix = join_parts({kImportDigestsPrefix, to_view(record.id()), "/"});
+  writer.get_records().scan_records(prefix, {}, [&digests](std::string_view, std::string_view value) {
+    digests += value;
+    return true;
+  });
+  writer.begin_value()->write_value(digests);
+}
+
+constexpr ItemField<fb::Import> kImportFields[] = {
+    {{"id", kString}, write_member<&fb::Import::id>},
+    {{"source", kString, "The name of the file"}, write_member<&fb::Import::source>},
+    {{"principal", kString, "Of the latest batch"}, write_member<&fb::Import::principal>},
+    {{"applied_count", kInteger32, "The applied commands"}, write_member<&fb::Import::applied_count>},
+    {{"closed", kBoolean, "It is complete or abandoned"}, write_member<&fb::Import::is_closed>},
+    {{"first_version", kUnsigned, "The `log_index` of the first batch"}, write_member<&fb::Import::first_version>},
+    {{"file_digest", kString}, write_member<&fb::Import::file_digest>},
+    {{"prefix_digest", kString}, write_member<&fb::Import::prefix_digest>},
+    {{"command_digests", kString, "Those that are retained, concatenated. Only in `/v1/checkpoints/ID`", kOptional},
+     write_command_digests},
 };
 
 constexpr ItemField<fb::Member> kMemberFields[] = {
@@ -285,6 +352,8 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::Agent, kAgentFields>(kAgentPrefix, "agent", "Agent"),
     make_item_type<fb::RequiredFeature, kRequiredFeatureFields>(kFeaturePrefix, "feature", "RequiredFeature"),
     make_item_type<fb::Token, kTokenFields>(kTokenPrefix, "token", "Token"),
+    make_item_type<fb::Tombstone, kTombstoneFields>(kTombstonePrefix, "tombstone", "Tombstone"),
+    make_item_type<fb::Import, kImportFields>(kImportPrefix, "checkpoint", "ImportCheckpoint"),
 };
 
 }  // namespace

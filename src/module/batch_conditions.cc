@@ -4,6 +4,7 @@
 #include "map/keys.h"
 #include "map/placement_score.h"
 #include "module/bounded_records.h"
+#include "module/indexes.h"
 
 namespace clustermap::module {
 namespace {
@@ -12,6 +13,20 @@ constexpr std::string_view kCheckpointCollection = "checkpoint";
 // Every JSON parser represents such a number exactly.
 constexpr int kChangesHashBits = 53;
 constexpr uint64_t kChangesHashMultiplier = 0x9E37'79B9'7F4A'7C15;
+
+// A daemon writes without a grant and reports only later, so nothing shows that a pool is still empty.
+Status check_no_pool_deleted(const Transaction& transaction) {
+  const auto is_pool_deletion = [](const Transaction::Change& change) {
+    return !change.value && change.key.starts_with(map::kPoolPrefix);
+  };
+  if (std::ranges::none_of(transaction.get_changes(), is_pool_deletion)) return {};
+  const fb::TotalsT totals = read_totals(transaction);
+  const bool has_booted_daemon = totals.up_count + totals.reporting_count + totals.booted_weight > 0 ||
+                                 transaction.seek_key(map::kTombstonePrefix).has_value();
+  if (!has_booted_daemon) return {};
+  return make_error(kFailedPrecondition, kChangesCondition.name,
+                    "undo deletes no pool once a daemon has booted; use `clustermapctl pool delete`");
+}
 
 }  // namespace
 
@@ -30,10 +45,9 @@ uint64_t compute_changes_hash(const Transaction& transaction) {
 }
 
 Status check_changes_condition(const Transaction& transaction, const JsonValue& batch) {
-  if (!batch.has_member(kChangesCondition.name) ||
-      batch.get_number(kChangesCondition.name) == compute_changes_hash(transaction)) {
-    return {};
-  }
+  if (!batch.has_member(kChangesCondition.name)) return {};
+  if (batch.get_number(kChangesCondition.name) == compute_changes_hash(transaction))
+    return check_no_pool_deleted(transaction);
   return make_error(kVersionMismatch, kChangesCondition.name,
                     "the batch would change other records, or grant other pools, than in its dry run");
 }

@@ -7,10 +7,13 @@
 namespace clustermap::module {
 
 inline constexpr Field kChangesCondition{
-    "if_changes_hash", kUnsigned, "For `undo`: reject the batch unless its dry run would return this `changes_hash`",
+    "if_changes_hash", kUnsigned,
+    "For `undo`: reject the batch unless its dry run would return this `changes_hash`. "
+    "Such a batch deletes no pool once a daemon has booted",
     kOptional};
 inline constexpr Field kCheckpointField{
-    "checkpoint", kName, "For `import`: `NAME:VALUE`, which replaces the stored checkpoint of that name", kOptional};
+    "checkpoint", kName, "For `import` of release 0.5: `NAME:VALUE`, which replaces the stored checkpoint of that name",
+    kOptional};
 inline constexpr Field kCheckpointCondition{
     "if_checkpoint", kName, "The stored checkpoint that `checkpoint` replaces; if omitted, none may be stored",
     kOptional};

@@ -13,9 +13,9 @@ inline std::string make_bounded_key(std::string_view collection, std::string_vie
   return concatenate_text("s/", collection, "/", name);
 }
 
-// Writes a system record. A new one displaces the oldest once `collection` has kMaxBoundedRecordCount.
+// Writes a system record. A new one displaces the oldest once `collection` has `max_count`.
 inline void put_bounded_record(Transaction& transaction, std::string_view collection, std::string_view name,
-                               std::string_view value) {
+                               std::string_view value, uint64_t max_count = kMaxBoundedRecordCount) {
   const std::string key = make_bounded_key(collection, name);
   if (!transaction.find_record(key)) {
     // The slots are a ring of the keys, in the order of their creation.
@@ -27,7 +27,7 @@ inline void put_bounded_record(Transaction& transaction, std::string_view collec
     if (const auto oldest_key = transaction.find_record(slot_key))
       transaction.send_write(std::string(*oldest_key), std::nullopt);
     transaction.send_write(slot_key, key);
-    transaction.send_write(counter_key, concatenate_text((slot_index + 1) % kMaxBoundedRecordCount));
+    transaction.send_write(counter_key, concatenate_text((slot_index + 1) % max_count));
   }
   transaction.send_write(key, value);
 }

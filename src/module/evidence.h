@@ -30,11 +30,12 @@ enum class ClaimKind : char {
   kSafeToStop = 's',        // For this daemon, together with the others that are named.
   kSafeToErase = 'e',
   kSafeToMaintain = 'm',
-  kSafeMinSize = 'n',      // No PG of the pool with this id stops serving because of its higher `min_size`.
-  kBootEpoch = 'b',        // The `up_from_epoch` of a named daemon.
-  kHasReports = 'r',       // 1 if the map records a daemon's status report, otherwise 0.
-  kWithdrawalCount = 'w',  // The requests that have passed on status reports.
-  kOmitted = 'c',          // Only under host_v2: a record made the dry run omit a precondition.
+  kSafeToRelease = 'x',        // No PG needs a disk that this epoch or an earlier one retired.
+  kSafeMinSize = 'n',          // No PG of the pool with this id stops serving because of its higher `min_size`.
+  kBootEpoch = 'b',            // The `up_from_epoch` of a named daemon.
+  kHasReports = 'r',           // 1 if the map records a daemon's status report, otherwise 0.
+  kGuardedRequestCount = 'w',  // The requests that have passed on status reports.
+  kOmitted = 'c',              // Only under host_v2: a record made the dry run omit a precondition.
 
   // What the dry run adds to a precondition that depends on placement.
   kPlacementIndex = 'l',  // The last command that may have moved a PG.

@@ -9,6 +9,7 @@
 #include "module/commands/relay.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
+#include "module/imports.h"
 #include "module/inject.h"
 #include "module/invariants.h"
 #include "module/preview.h"
@@ -17,14 +18,17 @@
 namespace clustermap::module {
 namespace {
 
+Error make_command_list_error() { return make_value_error("a list of 1 to ", kMaxBatchSize, " commands"); }
+
 Status validate_command_list(JsonValue& value) {
-  if (value.kind == JsonValue::Kind::kArray && !value.children.empty()) return {};
-  return make_value_error("a list of 1 to ", kMaxBatchSize, " commands");
+  return value.kind == JsonValue::Kind::kArray ? Status() : make_command_list_error();
 }
 
+// The fuel of a full batch's digests, in the unit of FuelEstimate::add_references().
+constexpr size_t kImportReferenceCount = 200;
 constexpr ValueType kCommandList{.kind = ValueType::Kind::kList, .validate_value = validate_command_list};
 constexpr Field kBatchFields[] = {
-    {"commands", kCommandList}, kChangesCondition, kCheckpointField, kCheckpointCondition};
+    {"commands", kCommandList}, kChangesCondition, kCheckpointField, kCheckpointCondition, kImportField};
 
 Status authorize_command(Role role, const CommandType& type) {
   if (role == type.role || (role <= Role::kAdmin && role > type.role)) return {};
@@ -48,6 +52,8 @@ class Execution {
     if (!is_batch_) return validate_command(document_);
     RETURN_IF_ERROR(validate_fields(document_, kBatchFields, std::span(kCommonFields).subspan(1)));
     auto& elements = std::ranges::find(document_.children, "commands", &JsonValue::key)->children;
+    if (elements.empty() && !document_.has_member(kImportField.name))
+      return make_error(kInvalidArgument, "commands", "commands ", make_command_list_error().message);
     for (size_t index = 0; index < elements.size(); ++index) {
       set_batch_index(index);
       RETURN_IF_ERROR(validate_command(elements[index]));
@@ -59,6 +65,7 @@ class Execution {
   uint64_t compute_fuel() const {
     FuelEstimate estimate(commands_.size());
     estimate.add_references(count_guarded_pools());
+    if (document_.has_member(kImportField.name)) estimate.add_references(kImportReferenceCount);
     const bool guards_acting_sets = std::ranges::any_of(commands_, [this](const ValidCommand& command) {
       return command.type->may_stop_daemon && !is_exempt_from_guard(command);
     });
@@ -72,7 +79,8 @@ class Execution {
   bool is_batch() const { return is_batch_; }
 
   bool is_priority() const {
-    return std::ranges::all_of(commands_, [](const ValidCommand& command) { return command.type->is_priority; });
+    return !commands_.empty() &&
+           std::ranges::all_of(commands_, [](const ValidCommand& command) { return command.type->is_priority; });
   }
 
   Status apply_commands() {
@@ -179,6 +187,7 @@ Status run_command(const Request& request) {
   if (request.header.operation != abi::Operation::kApply) host_enter_stage(static_cast<uint32_t>(abi::Stage::kDryRun));
   host_add_fuel(is_preview ? abi::kMaxFuel : execution.compute_fuel());
   transaction.evidence = request.evidence;
+  RETURN_IF_ERROR(advance_import(transaction, *document, request.principal, caller->role));
   RETURN_IF_ERROR(execution.apply_commands());
   RETURN_IF_ERROR(check_changes_condition(transaction, *document));
   RETURN_IF_ERROR(check_preconditions(transaction));

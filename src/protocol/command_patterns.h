@@ -39,9 +39,11 @@ inline bool may_add_expiring_fence(std::string_view body) {
          may_contain_pattern(body, {"\"ttl_seconds\"", "\\u005f", "\\u005F"});
 }
 
-// Whether `body` may contain `daemon.mark_lost`. An escaped underscore or letter could hide that type.
+// Whether `body` may contain a command that stores its epoch, as `daemon.mark_lost` does. An escape could hide that
+// type.
 inline bool may_mark_daemon_lost(std::string_view body) {
-  constexpr std::array kPatterns{"mark_lost", "\\u005", "\\u006", "\\u007"};
+  constexpr std::array kPatterns{"mark_lost", "daemon.replace", "daemon.remove", "restore_disk",
+                                 "\\u002",    "\\u005",         "\\u006",        "\\u007"};
   return std::ranges::any_of(kPatterns, [body](const char* text) { return body.find(text) != std::string_view::npos; });
 }
 

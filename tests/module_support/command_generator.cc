@@ -76,7 +76,10 @@ class FieldRandomizer {
     if (body.contains("confirm")) body["confirm"] = body["name"];
     if (body.contains("token_sha256")) body["token_sha256"] = make_token_hash(body["name"].get<std::string>());
     if (body["type"] == "token.rotate") body["token_sha256"] = make_token_hash(draw_name("secret", 7));
-    if (body.contains("public_key")) body["public_key"] = make_public_key(body.value("id", 0));
+    const bool has_second_key =
+        body["type"] == "daemon.replace" || (body["type"] == "daemon.boot" && draw_index(4) == 0);
+    if (body.contains("public_key"))
+      body["public_key"] = make_public_key(body.value("id", 0) + (has_second_key ? 1000 : 0));
     if (body.contains("addresses")) body["addresses"] = make_daemon_boot(draw_index(28))["addresses"];
     if (body.contains("address") && body["type"] != "relay.add") {
       body["address"] = draw_element({"192.0.2.7", "10.0.0.3", "10.0.0.0/8", "2001:db8::/64"});
@@ -118,9 +121,11 @@ std::vector<SampleCommand> make_sample_commands() {
       {kControllerPrincipal, R"({"type": "daemon.cancel_boot", "id": 24, "up_from_epoch": 1})"_json},
       {kControllerPrincipal, R"({"type": "daemon.auto_out", "id": 24, "up_from_epoch": 1})"_json},
       {"operator", {{"type", "daemon.replace"}, {"id", 24}, {"public_key", key}}},
+      {"operator", R"({"type": "daemon.restore_disk", "id": 24})"_json},
       {"operator", R"({"type": "daemon.mark_lost", "id": 24, "force": true})"_json},
       {kControllerPrincipal, R"({"type": "daemon.confirm_alive", "confirmations": "1=1 2=1 24=1"})"_json},
       {"operator", R"({"type": "daemon.remove", "id": 24})"_json},
+      {"operator", R"({"type": "daemon.release_disk", "id": 24, "force": true})"_json},
       {"operator", R"({"type": "daemon.reweight", "id": 1, "weight": 3.5})"_json},
       {"operator", R"({"type": "daemon.update", "id": 3, "host": "host-2", "rack": "rack-1"})"_json},
       {"operator", R"({"type": "daemon.update", "id": 3, "device_class": "hdd"})"_json},

@@ -63,6 +63,12 @@ class Daemon:
             self.process.wait()
             self.process = None
 
+    def replace_disk(self):
+        """The daemon must not be running. It gets a new key and an empty directory, and the old ones stay."""
+        self.directory = self.directory.with_name(f"{self.directory.name}-next")
+        self.key_file = self.directory.with_suffix(".pem")
+        self.store.apply_command("daemon.replace", id=self.id, public_key=create_key_file(self.key_file), force=True)
+
     def send_request(self, **fields):
         """Asks this daemon, as a client with an outdated map would. Returns the response, or {} after a timeout."""
         request = {"epoch": 0, "pool_id": self.store.pool_id, "client_name": "vm", "public_key": self.store.public_key}
@@ -186,6 +192,15 @@ class Store(contextlib.ExitStack):
         """Sends a request to every daemon, and returns the results of those that serve it."""
         responses = [daemon.send_request(**fields) for daemon in self.daemons]
         return [response["result"] for response in responses if "result" in response]
+
+    def wait_for_blocked_pg(self, reason):
+        """Fails if a daemon serves the first object before one has logged `reason`."""
+
+        def is_blocked():
+            assert self.list_results(type="get", name=self.names[0]) == []
+            return any(reason in daemon.log_file.read_text() for daemon in self.daemons)
+
+        wait_until(is_blocked, f"a PG that waits because {reason}")
 
     def wait_until_clean(self):
         """As the primaries report it for the newest map."""

@@ -8,7 +8,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.known_issues import check_promise
 from object_store.store import SETTINGS, Store
 from object_store.test_store_fencing import (
     NAME,
@@ -18,8 +18,6 @@ from object_store.test_store_fencing import (
     request_barrier,
     write_until_acknowledged,
 )
-
-MAJORITY_ISOLATION = mark_known_issue("a majority of the daemons cannot tell its isolation from a loss of quorum")
 
 
 def restart_daemons(store, daemons):
@@ -60,15 +58,13 @@ def stop_unrelated_daemons(store, acting_daemons, daemon_count):
         ("daemon.mark_lost", "unreachable"),
         ("daemon.mark_lost", "unreachable_or_down"),
         ("daemon.replace", "unknown_address"),
-        pytest.param("daemon.mark_lost", "isolated_majority", marks=MAJORITY_ISOLATION),
-        pytest.param("daemon.remove", "isolated_majority", marks=MAJORITY_ISOLATION),
     ],
 )
 def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster, command_type, peer_state):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
         primary, *_ = daemons = get_acting_daemons(store)
-        if peer_state in ("isolated_majority", "unknown_address"):
+        if peer_state == "unknown_address":
             daemons += [daemon for daemon in store.daemons if daemon not in daemons][:2]
         if peer_state == "unreachable_or_down":
             stop_unrelated_daemons(store, daemons, 3)
@@ -80,7 +76,7 @@ def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster,
             assert not request_barrier(store, epoch, 4000)["reached"]
             write_until_acknowledged(primary, "fenced")
             ids = {daemon.id for daemon in daemons}
-            if peer_state in ("unreachable", "unreachable_or_down", "isolated_majority"):
+            if peer_state in ("unreachable", "unreachable_or_down"):
                 store.network.isolate_daemons(ids)
             if peer_state == "unknown_address":
                 store.network.is_held = lambda call: call.get("sender_id") in ids and call["receiver_id"] not in ids
@@ -89,11 +85,33 @@ def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster,
                 command["public_key"] = create_key_file(store.cluster.directory / "new.pem")
             store.apply_command("batch", commands=[command | {"id": daemon.id} for daemon in daemons])
             assert request_barrier(store, epoch, 50_000)["reached"]
-            has_written = try_fenced_write(primary)
-            if peer_state == "isolated_majority":
-                # A single write can fail by a timeout or a late lease renewal, although the primary has not stopped.
-                has_written = has_written or is_reached_within(lambda: try_fenced_write(primary), 30)
-            check_promise(not has_written, "the fenced instance wrote")
+            check_promise(not try_fenced_write(primary), "the fenced instance wrote")
+
+
+@pytest.mark.parametrize("command_type", ["daemon.mark_lost", "daemon.replace", "daemon.remove"])
+def test_only_force_declares_an_isolated_majority_stopped_and_any_contact_stops_it(create_cluster, command_type):
+    """That majority cannot tell its isolation from a loss of quorum, so it serves until then."""
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+        store.apply_command("feature.require", feature="tombstones")
+        primary, *_ = daemons = get_acting_daemons(store)
+        daemons += [daemon for daemon in store.daemons if daemon not in daemons][:2]
+        command = {"type": command_type}
+        if command_type == "daemon.replace":
+            command["public_key"] = create_key_file(store.cluster.directory / "new.pem")
+        batch = {"type": "batch", "commands": [command | {"id": daemon.id} for daemon in daemons]}
+        with cut_off_from_map(daemons):
+            store.network.isolate_daemons({daemon.id for daemon in daemons})
+            epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+            mark_daemons(store, "daemon.mark_down", daemons)
+            mark_daemons(store, "daemon.mark_out", daemons)
+            write_until_acknowledged(primary, "fenced")
+            assert store.cluster.members[0].send_command(batch).json["error"]["code"] == "unsafe_change"
+            assert not request_barrier(store, epoch, 4000)["reached"]
+            store.cluster.apply_command(batch | {"force": True})
+            store.network.reset_rules()
+            assert request_barrier(store, epoch, 50_000)["reached"]
+            assert not try_fenced_write(primary)
 
 
 @pytest.mark.parametrize("command_type", ["daemon.mark_lost", "daemon.remove"])
@@ -136,8 +154,7 @@ def test_barrier_fails_if_daemons_join_a_lost_minority_after_they_confirmed_the_
             assert request_barrier(store, epoch, 50_000)["reached"]
 
 
-@MAJORITY_ISOLATION
-def test_lost_acting_set_stops_although_daemons_that_were_out_have_returned(create_cluster):
+def test_lost_acting_set_that_is_a_majority_of_its_stale_map_stops_at_its_first_contact(create_cluster):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
         primary, *_ = daemons = get_acting_daemons(store)
@@ -150,9 +167,9 @@ def test_lost_acting_set_stops_although_daemons_that_were_out_have_returned(crea
             store.start_daemons(returning_daemons)
             mark_daemons(store, "daemon.mark_down", daemons)
             mark_daemons(store, "daemon.mark_lost", daemons)
-            is_reached = request_barrier(store, epoch, 50_000)["reached"]
-            has_written = is_reached_within(lambda: try_fenced_write(primary), 30)
-            check_promise(not (is_reached and has_written), "the fenced instance wrote")
+            store.network.reset_rules()
+            assert request_barrier(store, epoch, 50_000)["reached"]
+            assert not try_fenced_write(primary)
 
 
 def test_barrier_succeeds_after_a_stopped_majority_is_marked_lost(create_cluster):

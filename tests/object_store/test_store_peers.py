@@ -12,7 +12,6 @@ import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import create_key_file
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from object_store.store import POOL_NAME, SETTINGS, Client, Store
 
 NAME = "object0"
@@ -192,8 +191,8 @@ def test_disk_snapshot_does_not_answer_alone_for_its_last_interval(start_store, 
     assert store.client.read_object(NAME) == value
 
 
-@mark_known_issue("a snapshot of the latest boot equals a disk that has missed no write")
-def test_disk_snapshot_loses_no_write_while_the_other_copy_is_down_and_out(start_store):
+@pytest.mark.parametrize("command_type", ["daemon.mark_out", "daemon.remove"])
+def test_disk_snapshot_loses_no_write_while_the_other_copy_is_down_and_out(start_store, command_type):
     store = start_store()
     stop_daemons(store, 4)
     store.client.write_object(NAME)
@@ -201,12 +200,14 @@ def test_disk_snapshot_loses_no_write_while_the_other_copy_is_down_and_out(start
     snapshot = journal_file.read_bytes()
     value = store.client.write_object(NAME)
     stop_daemons(store, 0, 2)
-    store.apply_command("daemon.mark_out", id=2, force=True)
+    store.apply_command(command_type, id=2, force=True)
     journal_file.write_bytes(snapshot)
     start_daemons(store, 0, 4)
-    is_reached_within(lambda: bool(store.list_results(type="get", name=NAME)), 60)
+    store.wait_for_blocked_pg("it needs a second of the daemons [0,2]")
+    if command_type == "daemon.remove":
+        store.apply_command("daemon.restore_disk", id=2)
     start_daemons(store, 2)
-    check_promise(store.client.read_object(NAME) == value, "the write after the snapshot is lost")
+    assert store.client.read_object(NAME) == value
 
 
 def test_successor_with_a_new_disk_waits_for_the_lease_of_the_replaced_process(start_store):

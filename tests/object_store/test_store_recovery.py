@@ -37,11 +37,13 @@ def test_pg_recovers_from_one_copy_if_the_later_interval_never_served(start_stor
     store = start_store()
     value = store.client.write_object("object0")
     first, *others = get_acting_daemons(store)
-    for daemon in (first, *others):
+    first.process.send_signal(signal.SIGSTOP)  # After a restart, its disk could be a snapshot.
+    for daemon in others:
         daemon.kill()
     mark_daemons(store, "daemon.mark_down", [first])
     mark_daemons(store, "daemon.mark_down", others)
     mark_daemons(store, "daemon.mark_out", others)
+    first.process.send_signal(signal.SIGCONT)
     store.start_daemons([first])
     assert store.client.read_object("object0") == value
     store.client.write_object("object0")
@@ -70,6 +72,8 @@ def test_pg_waits_for_an_interval_that_served(start_store, is_lost):
         mark_daemons(store, "daemon.mark_lost", others)
     else:
         store.start_daemons(others[:1])
+        store.wait_for_blocked_pg(f"it needs a second of the daemons [{others[0].id},{others[1].id}]")
+        mark_daemons(store, "daemon.mark_lost", others[1:])
     assert store.client.read_object("object0") == (old_value if is_lost else new_value)
 
 

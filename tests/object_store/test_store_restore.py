@@ -51,14 +51,17 @@ def move_pg(store):
     return [store.daemons[daemon_id] for daemon_id in acting_ids], store.client.write_object("object0")
 
 
-def test_pgs_peer_after_a_restore_with_one_daemon_down(store):
+def test_pgs_wait_after_a_restore_until_a_down_daemon_is_marked_lost(store):
     store.start(pg_count=4, object_count=20)
     backup_file = save_backup(store)
     values = [store.client.write_object(name) for name in store.names]
     store.daemons[0].kill()
     restore_map(store, backup_file)
     stop_daemons(store, store.daemons[:1])
+    store.apply_command("daemon.mark_out", id=0, force=True)
     resume_io(store)
+    store.wait_for_blocked_pg("it needs all but 0 of the daemons [0]")
+    store.apply_command("daemon.mark_lost", id=0, force=True)
     assert [store.client.read_object(name) for name in store.names] == values
     store.client.write_object("object0")
     store.check_history()
@@ -76,10 +79,9 @@ def test_pg_waits_for_the_daemons_to_which_it_moved_in_the_lost_epochs(store):
     log_file = store.get_primary("object0").log_file
     wait_until(lambda: "which may have served before epoch" in log_file.read_text(), "the blocked peering")
 
-    # The third may have served with one of these two, whose disk may be a snapshot.
     store.start_daemons(holders[:2])
-    wait_until(lambda: "with a restarted one" in log_file.read_text(), "the wait for the third daemon")
-    store.apply_command("daemon.mark_out", id=holders[2].id, force=True)
+    store.wait_for_blocked_pg(f"it needs all but 0 of the daemons [{holders[2].id}]")
+    store.apply_command("daemon.mark_lost", id=holders[2].id, force=True)
     assert store.client.read_object("object0") == value
 
 
@@ -113,12 +115,7 @@ def test_disk_snapshot_loses_no_write_of_the_lost_epochs(store):
     stop_daemons(store, [reverted, intact, outdated])
     store.start_daemons([reverted, outdated])
     resume_io(store)
-
-    def is_blocked_or_serving():
-        is_blocked = any("with a restarted one" in daemon.log_file.read_text() for daemon in (reverted, outdated))
-        return is_blocked or store.list_results(type="get", name="object0")
-
-    wait_until(is_blocked_or_serving, "the end of peering")
+    store.wait_for_blocked_pg(f"it needs all but 0 of the daemons [{intact.id}]")
     store.start_daemons([intact])
     assert store.client.read_object("object0") == value
 

@@ -2,14 +2,13 @@
 
 import collections
 import contextlib
-import shutil
+import json
 import signal
 import time
 
 import pytest
 
 from harness import wait_until
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from object_store.store import POOL_NAME, SETTINGS, Daemon, Store
 from object_store.test_store_peers import NAME, create_epoch, move_pg, start_daemons, stop_daemons
 from object_store.test_store_restore import restore_map, resume_io, save_backup
@@ -72,8 +71,11 @@ def wait_for_end_of_peering(store, missing_ids):
 
 
 def assert_pg_waits_for_daemon_2(store, value, missing_ids="[2]"):
+    """The other missing daemons are then marked lost."""
     assert wait_for_end_of_peering(store, missing_ids) is True
     start_daemons(store, 2)
+    for daemon_id in set(json.loads(missing_ids)) - {2}:
+        store.apply_command("daemon.mark_lost", id=daemon_id, force=True)
     assert store.client.read_object(NAME) == value
 
 
@@ -116,8 +118,7 @@ def test_pg_does_not_start_empty_after_all_but_one_of_its_disks_were_replaced(st
     stop_daemons(store, 4)
     for daemon_id in (0, 4):
         store.apply_command("daemon.mark_lost", id=daemon_id, force=True)
-        store.apply_command("daemon.replace", id=daemon_id, public_key=store.public_key, force=True)
-        shutil.rmtree(store.daemons[daemon_id].directory)
+        store.daemons[daemon_id].replace_disk()
     start_daemons(store, 0, 4)
     restore_current_backup(store)
     assert_pg_waits_for_daemon_2(store, value)
@@ -132,20 +133,21 @@ def test_replaced_disk_of_a_daemon_that_was_added_after_the_backup_is_no_answer(
     stop_daemons(store, 4)
     value = store.client.write_object(NAME)
     stop_daemons(store, 2, 8)
-    store.apply_command("daemon.replace", id=8, public_key=store.public_key, force=True)
-    shutil.rmtree(added_daemon.directory)
+    added_daemon.replace_disk()
     start_daemons(store, 4, 8)
     added_daemon.kill()
+    added_daemon.key_file = None
     restore_map(store, backup_file)
     stop_daemons(store, 2, 4)
     store.apply_command("daemon.mark_out", id=2, force=True)
     store.apply_command("daemon.create", id=8, weight=1, public_key=store.public_key, host="host8", rack="rack4")
     start_daemons(store, 4, 8)
     resume_io(store)
+    assert wait_for_end_of_peering(store, "[2,8]") is True
+    stop_daemons(store, 8)
     assert_pg_waits_for_daemon_2(store, value, missing_ids="[2,8]")
 
 
-@mark_known_issue("no answering process has received the lower min_size, and the restored map does not show it")
 def test_pg_waits_for_a_daemon_that_served_alone_while_all_others_were_cut_off_from_the_map(create_cluster):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
@@ -167,10 +169,9 @@ def test_pg_waits_for_a_daemon_that_served_alone_while_all_others_were_cut_off_f
                 daemon.agent.start()
         store.start_daemons(other_daemons)
         resume_io(store)
-        # A logged attempt that lacked daemon 2 does not show that the next one waits too.
-        is_reached_within(lambda: bool(store.list_results(type="get", name=NAME)), 60)
+        store.wait_for_blocked_pg("it needs all but 0 of the daemons [2]")
         start_daemons(store, 2)
-        check_promise(store.client.read_object(NAME) == value, "the acknowledged write is lost")
+        assert store.client.read_object(NAME) == value
 
 
 @pytest.mark.parametrize("are_holders_lost", [False, True])
@@ -184,7 +185,7 @@ def test_pg_peers_after_the_start_of_its_current_interval_is_trimmed(store, are_
         for daemon_id in (0, 2):
             store.apply_command("daemon.mark_lost", id=daemon_id, force=True)
     else:
-        start_daemons(store, 2)
+        start_daemons(store, 0, 2)
     results = wait_until(lambda: store.list_results(type="get", name=NAME), "the end of peering")
     assert results == [{"value": old_value if are_holders_lost else value}]
 

@@ -4,6 +4,7 @@
 
 #include "module/batch_conditions.h"
 #include "module/commands/table.h"
+#include "module/imports.h"
 #include "module/kinds/record_kind.h"
 
 namespace clustermap::module {
@@ -82,7 +83,8 @@ Json describe_module() {
   }
   return {{"commands", commands},
           {"common_fields", describe_fields(kCommonFields)},
-          {"batch_fields", describe_fields(std::array{kChangesCondition, kCheckpointField, kCheckpointCondition})},
+          {"batch_fields",
+           describe_fields(std::array{kChangesCondition, kCheckpointField, kCheckpointCondition, kImportField})},
           {"max_batch_size", kMaxBatchSize},
           {"routes", routes}};
 }

@@ -67,6 +67,18 @@ class Client(Transport):
     def get_daemon(self, daemon_id: int, *, count_pgs: bool | None = None) -> Item[responses.Daemon]:
         return cast(Item[responses.Daemon], self.read_json(f"/v1/daemons/{daemon_id}", {"count_pgs": count_pgs}))
 
+    def list_tombstones(self) -> Page[responses.Tombstone]:
+        return cast(Page[responses.Tombstone], self.read_list("/v1/tombstones"))
+
+    def get_tombstone(self, daemon_id: int) -> Item[responses.Tombstone]:
+        return cast(Item[responses.Tombstone], self.read_json(f"/v1/tombstones/{daemon_id}"))
+
+    def list_checkpoints(self, *, closed: bool | None = None) -> Page[responses.ImportCheckpoint]:
+        return cast(Page[responses.ImportCheckpoint], self.read_list("/v1/checkpoints", {"closed": closed}))
+
+    def get_checkpoint(self, import_id: str) -> Item[responses.ImportCheckpoint]:
+        return cast(Item[responses.ImportCheckpoint], self.read_json(f"/v1/checkpoints/{quote_segment(import_id)}"))
+
     def list_pools(self) -> Page[responses.Pool]:
         return cast(Page[responses.Pool], self.read_list("/v1/pools"))
 

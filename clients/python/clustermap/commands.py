@@ -133,13 +133,6 @@ class DaemonMarkDown(TypedDict):
     force: NotRequired[bool]
 
 
-class DaemonMarkLost(TypedDict):
-    type: Literal["daemon.mark_lost"]
-    id: int
-    if_version: NotRequired[int]
-    force: NotRequired[bool]
-
-
 class DaemonRemove(TypedDict):
     type: Literal["daemon.remove"]
     id: int
@@ -151,6 +144,28 @@ class HostMove(TypedDict):
     type: Literal["host.move"]
     host: str
     rack: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class DaemonReleaseDisk(TypedDict):
+    type: Literal["daemon.release_disk"]
+    id: int
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class DaemonRestoreDisk(TypedDict):
+    type: Literal["daemon.restore_disk"]
+    id: int
+    epoch: NotRequired[int]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class DaemonMarkLost(TypedDict):
+    type: Literal["daemon.mark_lost"]
+    id: int
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -343,7 +358,7 @@ class AgentRemove(TypedDict):
     force: NotRequired[bool]
 
 
-Feature = Literal["acting_sets", "gradual_splits", "client_assignment"]
+Feature = Literal["acting_sets", "gradual_splits", "client_assignment", "tombstones"]
 
 
 class FeatureRequire(TypedDict):
@@ -368,9 +383,11 @@ Command = (
     | DaemonMarkIn
     | DaemonMarkOut
     | DaemonMarkDown
-    | DaemonMarkLost
     | DaemonRemove
     | HostMove
+    | DaemonReleaseDisk
+    | DaemonRestoreDisk
+    | DaemonMarkLost
     | OverrideSet
     | OverrideRemove
     | PoolCreate
@@ -394,10 +411,26 @@ Command = (
 )
 
 
-class Batch(TypedDict):
-    type: Literal["batch"]
-    commands: list[Command]
-    force: NotRequired[bool]
-    if_changes_hash: NotRequired[int]
-    checkpoint: NotRequired[str]
-    if_checkpoint: NotRequired[str]
+class ImportStep(TypedDict):
+    id: str
+    if_version: int
+    source: NotRequired[str]
+    file_digest: NotRequired[str]
+    prefix_digest: NotRequired[str]
+    command_digests: NotRequired[str]
+    closed: NotRequired[bool]
+    takes_over: NotRequired[bool]
+
+
+Batch = TypedDict(
+    "Batch",
+    {
+        "type": Literal["batch"],
+        "commands": list[Command],
+        "force": NotRequired[bool],
+        "if_changes_hash": NotRequired[int],
+        "checkpoint": NotRequired[str],
+        "if_checkpoint": NotRequired[str],
+        "import": NotRequired[ImportStep],
+    },
+)

@@ -73,6 +73,10 @@ class PgMapping(ctypes.Structure):
     ]
 
 
+class Tombstone(ctypes.Structure):
+    _fields_ = [("id", c_uint32), ("epoch", c_uint64), ("is_lost", c_bool)]
+
+
 class PgId(ctypes.Structure):
     _fields_ = [("pool_id", c_uint32), ("pg", c_uint32)]
 

@@ -7,7 +7,10 @@ from dataclasses import dataclass
 from clustermap import native
 from clustermap.subscriber import Subscriber, check_result
 
-__all__ = ["DaemonProcess", "PgMapping", "get_object_mapping", "get_pg_mapping"]
+__all__ = [
+    "DaemonProcess", "PgMapping", "Tombstone", "get_object_mapping", "get_pg_mapping", "is_daemon_lost",
+    "list_tombstones",
+]
 
 
 @dataclass(frozen=True)
@@ -19,6 +22,15 @@ class PgMapping:
     up: list[int | None]
     acting: list[int | None]
     primary: int | None
+
+
+@dataclass(frozen=True)
+class Tombstone:
+    """The unreleased disks of a replaced or removed daemon, which has had none of them from `epoch` on."""
+
+    id: int
+    epoch: int
+    is_lost: bool
 
 
 def _convert_id(daemon_id: int) -> int | None:
@@ -52,6 +64,26 @@ def get_object_mapping(subscriber: Subscriber, pool_id: int, object_name: bytes 
     arguments = ctypes.c_uint32(pool_id), object_name, ctypes.c_size_t(len(object_name)), ctypes.byref(mapping)
     check_result(native.load_library().clustermap_get_object_mapping(current_map, *arguments))
     return convert_mapping(mapping)
+
+
+def is_daemon_lost(subscriber: Subscriber, daemon_id: int, epoch: int) -> bool:
+    """Whether peering may stop waiting for the data that the daemon had in `epoch`, by `subscriber.state`."""
+    is_lost = ctypes.c_bool()
+    arguments = ctypes.c_uint32(daemon_id), ctypes.c_uint64(epoch), ctypes.byref(is_lost)
+    check_result(native.load_library().clustermap_is_daemon_lost(ctypes.byref(subscriber.get_native_map()), *arguments))
+    return is_lost.value
+
+
+def list_tombstones(subscriber: Subscriber) -> list[Tombstone]:
+    """Uses the map of `subscriber.state`."""
+    current_map, count = ctypes.byref(subscriber.get_native_map()), ctypes.c_size_t()
+    error = native.BUFFER_TOO_SMALL
+    while error == native.BUFFER_TOO_SMALL:
+        items = (native.Tombstone * count.value)()
+        arguments = items, ctypes.c_size_t(len(items)), ctypes.byref(count)
+        error = native.load_library().clustermap_list_tombstones(current_map, *arguments)
+    check_result(error)
+    return [Tombstone(item.id, item.epoch, item.is_lost) for item in items]
 
 
 class DaemonProcess:

@@ -166,6 +166,42 @@ class RequiredFeature(TypedDict):
     version: int
 
 
+RetiredDisk = TypedDict(
+    "RetiredDisk",
+    {
+        "epoch": int,
+        "removed": bool,
+        "host": str,
+        "rack": str,
+        "weight": float,
+        "device_class": str | None,
+        "in": bool,
+        "public_key": str,
+    },
+)
+
+
+class Tombstone(TypedDict):
+    id: int
+    epoch: int
+    lost: bool
+    disks: list[RetiredDisk]
+    version: int
+
+
+class ImportCheckpoint(TypedDict):
+    id: str
+    source: str
+    principal: str
+    applied_count: int
+    closed: bool
+    first_version: int
+    file_digest: str
+    prefix_digest: str
+    command_digests: NotRequired[str]
+    version: int
+
+
 Stage = Literal["validate", "dry_run", "apply", "query", "check_map"]
 
 
@@ -615,3 +651,21 @@ class RequiredFeatureChange(TypedDict):
     operation: NotRequired[Literal["put", "delete"]]
     item: RequiredFeature | UndecodableItem | None
     previous_item: NotRequired[RequiredFeature | UndecodableItem | None]
+
+
+class TombstoneChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["tombstone"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: Tombstone | UndecodableItem | None
+    previous_item: NotRequired[Tombstone | UndecodableItem | None]
+
+
+class ImportCheckpointChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["checkpoint"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: ImportCheckpoint | UndecodableItem | None
+    previous_item: NotRequired[ImportCheckpoint | UndecodableItem | None]

@@ -1,159 +1,148 @@
 """Applies a file of commands as a sequence of batches, and resumes an import that did not finish.
 
-import_progress.py tells which batches are applied. The map may have changed since, so it decides what exists.
+The cluster's checkpoint is the only state, so every machine makes the same plan, and a dry run makes it too.
 """
 
-import contextlib
-import functools
 import sys
 import time
 from typing import Any
 
-from clustermap import RejectedError
+from clustermap import Client
 from clustermapctl import output
-from clustermapctl.command_files import flatten_commands, locate_errors, read_commands
-from clustermapctl.import_batches import Batch, BatchSplitter, build_command
-from clustermapctl.import_checkpoint import CheckpointChangedError
-from clustermapctl.import_log import ImportLog, open_import_log
-from clustermapctl.import_progress import ImportProgress
-from clustermapctl.import_state import DaemonInventory, list_missing_records
+from clustermapctl.command_files import locate_errors, read_commands
+from clustermapctl.import_batches import Batch, ImportFile
+from clustermapctl.import_checkpoint import Checkpoint, CheckpointChangedError, find_checkpoint, format_import_id
+from clustermapctl.import_checkpoint import list_checkpoints, read_checkpoint
+from clustermapctl.import_preview import preview_import
+from clustermapctl.import_release_0_5 import LegacyCheckpoint
+from clustermapctl.import_state import DaemonInventory, list_created_records, list_missing_records
 from clustermapctl.operation import EXIT_MISSING_RECORDS, Invocation, UsageError
 from clustermapctl.values import MAX_BATCH_SIZE
 from clustermapctl.writes import confirm_commands
 
 _LOG_PROGRESS_INTERVAL_S = 2
-# A repeated command of these kinds can restore a removed credential or pool, or lift a later fence.
-_UNREPEATABLE_KINDS = {"agent", "blocklist", "client", "daemon", "pool", "relay", "token"}
+_RESERVED_FIELDS = {"checkpoint", "if_checkpoint", "import"}
+_AnyCheckpoint = Checkpoint | LegacyCheckpoint
+
+
+def _read_import_file(path: str) -> ImportFile:
+    entries = read_commands(path)
+    for entry in entries:
+        if names := sorted(entry.command.keys() & _RESERVED_FIELDS):
+            raise UsageError(
+                f"line {entry.line_number} has {names[0]}, which import sets itself; remove it, or use `command submit`"
+            )
+    return ImportFile(path, entries)
+
+
+def _open_checkpoint(client: Client, file: ImportFile, request_id: str | None) -> _AnyCheckpoint:
+    items = list_checkpoints(client)
+    import_id = format_import_id(request_id) if request_id else None
+    if import_id and any(item["id"] == import_id for item in items or ()):
+        return Checkpoint(client, file, import_id, read_checkpoint(client, import_id), is_named=True)
+    legacy = LegacyCheckpoint(client, file, request_id)
+    if items is None or legacy.applied_digests or (request_id and legacy.is_ambiguous):
+        return legacy
+    if import_id:
+        return Checkpoint(client, file, import_id, None, is_named=True)
+    return find_checkpoint(client, file, items)
+
+
+def _plan_batches(invocation: Invocation, file: ImportFile, checkpoint: _AnyCheckpoint) -> list[Batch]:
+    if isinstance(checkpoint, LegacyCheckpoint) and checkpoint.is_ambiguous:
+        raise UsageError(
+            f"import {checkpoint.id} may have applied commands of this file, and release 0.5 has not recorded which; "
+            "remove those from the file, and pass a new --request-id"
+        )
+    inventory = DaemonInventory(invocation.client, [entry.command for entry in file.entries])
+    return file.split_batches(checkpoint.applied_digests, invocation.options.batch_size, inventory.is_in_map)
 
 
 def import_file(invocation: Invocation) -> Any:
-    if (batch_size := invocation.options.batch_size) > MAX_BATCH_SIZE:
-        raise UsageError(f"--batch-size is {batch_size}, and the maximum is {MAX_BATCH_SIZE}")
-    entries = read_commands(invocation.options.file)
-    for entry in entries:
-        if entry.command.keys() & {"checkpoint", "if_checkpoint"}:
-            raise UsageError(
-                f"line {entry.line_number} has checkpoint or if_checkpoint, which import sets itself; remove them, "
-                "or use `command submit`"
-            )
-    splitter = BatchSplitter(entries)
-    if invocation.options.dry_run:
-        return _preview_batches(invocation, splitter, list(splitter.iterate_batches(None, batch_size)))
-    commands = [entry.command for entry in entries]
-    confirm_commands(invocation, commands)
-    summary: dict[str, object] = {"status": "applied", "command_count": len(entries)}
-    may_adopt_log = functools.partial(_may_adopt_log, invocation, splitter)
-    may_repeat_batches = functools.partial(_may_repeat_batches, invocation, splitter)
-    with open_import_log(invocation, commands, may_adopt_log, may_repeat_batches) as log:
-        invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
-        progress = ImportProgress(invocation.client, splitter, log)
-        submissions: dict[Batch, tuple[int, Any]] = {}
-        while "resumed_count" not in summary:
-            batches = progress.plan_batches(batch_size)
-            summary |= {"batch_count": len(batches), "request_id": log.import_id}
-            inventory = DaemonInventory(invocation.client, commands)
-            with contextlib.suppress(CheckpointChangedError):
-                summary |= _apply_batches(invocation, batches, progress, log, inventory, submissions)
-        missing_records = []
-        if summary["resumed_count"]:
-            missing_records = list_missing_records(invocation.client, commands, progress.find_first_log_index())
-        log.is_complete = not missing_records
+    client, options = invocation.client, invocation.options
+    if options.batch_size > MAX_BATCH_SIZE:
+        raise UsageError(f"--batch-size is {options.batch_size}, and the maximum is {MAX_BATCH_SIZE}")
+    file = _read_import_file(options.file)
+    commands = [entry.command for entry in file.entries]
+    if not options.dry_run:
+        confirm_commands(invocation, commands)
+    checkpoint = _open_checkpoint(client, file, options.request_id)
+    if options.dry_run:
+        return _predict_import(invocation, file, checkpoint)
+    invocation.recovery_hint = "the import is incomplete; run the same command again to resume it"
+    results: list[tuple[Batch, Any]] = []
+    while True:
+        try:
+            _apply_batches(invocation, file, checkpoint, results)
+            missing_records = _list_missing_records(client, file, checkpoint, [])
+            if not missing_records:
+                checkpoint.close()
+            break
+        except CheckpointChangedError:
+            checkpoint = checkpoint.reload()
+    summary = {
+        "status": "applied",
+        "command_count": len(commands),
+        "batch_count": len(results),
+        "request_id": options.request_id or checkpoint.id,
+        "resumed_count": len(commands) - sum(len(batch.entries) for batch, _ in results),
+        "epoch": results[-1][1]["epoch"] if results else client.get_status()["epoch"],
+        "deleted_overrides": [item for _, result in results for item in result.get("deleted_overrides", [])],
+        "deleted_override_count": sum(result.get("deleted_override_count", 0) for _, result in results),
+    }
     if not missing_records:
         return summary
+    return summary | {"status": "incomplete"} | _report_missing_records(invocation, missing_records)
+
+
+def _predict_import(invocation: Invocation, file: ImportFile, checkpoint: _AnyCheckpoint) -> Any:
+    batches = _plan_batches(invocation, file, checkpoint)
+    pending_commands = [entry.command for batch in batches for entry in batch.entries]
+    counts = {"command_count": len(file.entries), "resumed_count": len(file.entries) - len(pending_commands)}
+    preview = preview_import(invocation, batches) | counts
+    missing_records = _list_missing_records(invocation.client, file, checkpoint, pending_commands)
+    return preview | _report_missing_records(invocation, missing_records) if missing_records else preview
+
+
+def _list_missing_records(
+    client: Client, file: ImportFile, checkpoint: _AnyCheckpoint, pending_commands: list[Any]
+) -> list[str]:
+    if not checkpoint.applied_digests:
+        return []
+    names = list_missing_records(client, [entry.command for entry in file.entries], checkpoint.first_log_index)
+    pending_names = list_created_records(pending_commands)
+    return [name for name in names if name not in pending_names]
+
+
+def _report_missing_records(invocation: Invocation, missing_records: list[str]) -> dict[str, Any]:
     # Restoring them could undo a revocation.
     output.print_diagnostic(
         f"{output.format_count(len(missing_records), 'record')} that an earlier run created no longer exist: "
         f"{output.format_names(missing_records)}; to create them, import their commands with a new --request-id"
     )
     invocation.exit_code = EXIT_MISSING_RECORDS
-    return summary | {"status": "incomplete", "missing_records": missing_records}
-
-
-def _may_adopt_log(invocation: Invocation, splitter: BatchSplitter, log: ImportLog, is_from_release_0_4: bool) -> bool:
-    """`log` shows no applied batch, but the cluster may have one of another file, whose repetition needs the id."""
-    progress = ImportProgress(invocation.client, splitter, log)
-    if is_from_release_0_4:
-        return progress.has_applied_batch(invocation.options.batch_size)
-    try:
-        progress.resolve_last_request()
-    except UsageError:
-        return False  # The outcome of a batch that this file lacks is unknown.
-    return log.is_unused()
-
-
-def _may_repeat_batches(invocation: Invocation, splitter: BatchSplitter, log: ImportLog) -> bool:
-    """True if the applied batches of `log` that this file has would change nothing, and so revert no later command."""
-    if log.has_unresolved_batch():
-        ImportProgress(invocation.client, splitter, log).resolve_last_request()
-    for command_range in log.list_common_ranges():
-        batch = build_command(splitter.entries[command_range.start:command_range.stop], invocation.options.force)
-        if any(command["type"].partition(".")[0] in _UNREPEATABLE_KINDS for command in flatten_commands([batch])):
-            return False
-        try:
-            if invocation.client.preview_command(batch)["change_count"]:
-                return False
-        except RejectedError:
-            return False
-    return True
+    return {"missing_records": missing_records}
 
 
 def _apply_batches(
-    invocation: Invocation,
-    batches: list[Batch],
-    progress: ImportProgress,
-    log: ImportLog,
-    inventory: DaemonInventory,
-    submissions: dict[Batch, tuple[int, Any]],
-) -> dict[str, object]:
-    """`submissions` has the command count and the result of each batch that this run has sent, in any plan."""
-    total_count = batches[-1].end
-    applied_count = resumed_count = deleted_override_count = epoch = 0
-    deleted_overrides: list[object] = []
+    invocation: Invocation, file: ImportFile, checkpoint: _AnyCheckpoint, results: list[tuple[Batch, Any]]
+) -> None:
+    """Appends each applied batch and its result to `results`."""
+    total_count = len(file.entries)
     next_log_time = 0.0
-    for batch in batches:
-        entries = progress.splitter.get_entries(batch)
-        with locate_errors(invocation.options.file, entries, applied_count):
-            applied_epoch = progress.find_applied_epoch(batch)
-        if batch in submissions:
-            pending = []
-        elif applied_epoch is None:
-            pending = [entry for entry in entries if not inventory.is_in_map(entry.command)]
-        elif invocation.options.request_id:
-            pending = []
-        else:
-            pending = [entry for entry in entries if inventory.concerns_missing_daemon(entry.command)]
-        if pending:
-            log.begin_batch(batch)
-            with locate_errors(invocation.options.file, pending, applied_count):
-                result = progress.submit_batch(batch, build_command(pending, invocation.options.force))
-            submissions[batch] = len(pending), result
-        submitted_count, result = submissions.get(batch, (0, None))
-        if submitted_count:
-            applied_epoch = result["epoch"]
-            deleted_overrides += result.get("deleted_overrides", [])
-            deleted_override_count += result.get("deleted_override_count", 0)
-        epoch = max(epoch, applied_epoch or invocation.client.get_status()["epoch"])
-        applied_count += len(entries)
-        resumed_count += len(entries) - submitted_count
-        is_last = applied_count == total_count
+    for batch in _plan_batches(invocation, file, checkpoint):
+        entries = batch.entries or [file.entries[batch.end_index - 1]]
+        with locate_errors(invocation.options.file, entries, batch.start_index):
+            results.append((batch, checkpoint.submit_batch(batch, invocation.options.force)))
+        is_last = batch.end_index == total_count
         if is_last or sys.stderr.isatty() or time.monotonic() >= next_log_time:
-            message = f"imported {applied_count}/{total_count} commands ({100 * applied_count // total_count}%)"
+            message = f"imported {batch.end_index}/{total_count} commands ({100 * batch.end_index // total_count}%)"
             output.print_diagnostic(message, "\r" if sys.stderr.isatty() and not is_last else "\n")
             next_log_time = time.monotonic() + _LOG_PROGRESS_INTERVAL_S
-    deletions = {"deleted_overrides": deleted_overrides, "deleted_override_count": deleted_override_count}
-    return {"resumed_count": resumed_count, "epoch": epoch, **deletions}
 
 
-def _preview_batches(invocation: Invocation, splitter: BatchSplitter, batches: list[Batch]) -> Any:
-    if len(batches) > 1:
-        output.print_diagnostic(f"warning: each of the {len(batches)} batches is previewed without the earlier ones")
-    previews: list[Any] = []
-    for entries in map(splitter.get_entries, batches):
-        with locate_errors(invocation.options.file, entries, applied_count=0):
-            previews.append(invocation.client.preview_command(build_command(entries, invocation.options.force)))
-    return previews[0] | {
-        "changes": [change for preview in previews for change in preview["changes"]],
-        "change_count": sum(preview["change_count"] for preview in previews),
-        "moved_pg_count": sum(preview["moved_pg_count"] for preview in previews),
-        "moved_pg_count_is_estimate": len(previews) > 1 or previews[0]["moved_pg_count_is_estimate"],
-    }
+def close_import(invocation: Invocation) -> Any:
+    item = read_checkpoint(invocation.client, format_import_id(invocation.options.id))
+    step = {"id": item["id"], "if_version": item["version"], "closed": True, "takes_over": True}
+    command: Any = {"type": "batch", "commands": [], "import": step}
+    return invocation.client.submit_command(command)

@@ -1,6 +1,6 @@
-"""The cluster's record of the progress of an import, which every principal shares.
+"""The cluster's record of the commands that an import has applied, which every machine and operator shares.
 
-Each batch replaces it by compare-and-swap. A run that lacks the progress of another, or a delayed request of an earlier
+Each batch advances it by compare-and-swap. A run that lacks the progress of another, or a delayed request of an earlier
 run, is therefore rejected at apply.
 """
 
@@ -8,59 +8,129 @@ import hashlib
 import re
 from typing import Any
 
-from clustermap import Client, RefusedError, RejectedError
-from clustermap.transport import encode_body
+from clustermap import Client, NotFoundError, RejectedError
+from clustermap.transport import quote_segment
+from clustermapctl import output
+from clustermapctl.import_batches import DIGEST_LENGTH, Batch, ImportFile, build_command, combine_digests
+from clustermapctl.operation import UsageError
 
-_DIGEST_LENGTH = 24
+_PATH = "/v1/checkpoints"
+_LINEARIZABLE = {"consistency": "linearizable"}
 
 
 class CheckpointChangedError(Exception):
-    """The batch was rejected, and the run must plan its batches again."""
+    """The batch was rejected, and the run must read the checkpoint again."""
 
 
-class CheckpointUnsupportedError(Exception):
-    """The active module is that of release 0.4 or earlier, so the batch was refused."""
+class Checkpoint:
+    """`item` is None before the first batch. `is_named` is true if the operator has given the id."""
 
-
-class ImportCheckpoint:
-    """Its text is "IMPORT_DIGEST:COMMAND_COUNT:COMMANDS_DIGEST", for the leading commands that are applied."""
-
-    def __init__(self, client: Client, import_id: str, encoded_commands: list[bytes]) -> None:
+    def __init__(self, client: Client, file: ImportFile, import_id: str, item: Any, is_named: bool) -> None:
         self._client = client
-        self._encoded_commands = encoded_commands
-        self._digests_by_count = {0: hashlib.sha256(encode_body(import_id))}
-        self._stored_text = ""
-        self.applied_count = 0
+        self._file = file
+        self._is_named = is_named
+        self._version = item["version"] if item else 0
+        self._is_closed = bool(item and item["closed"])
+        self.id = import_id
+        self.first_log_index: int = item["first_version"] if item else 0
+        self.applied_digests = _list_applied_digests(file, item) if item else []
+        self._prefix_hash = hashlib.sha256("".join(self.applied_digests).encode())
 
-    def submit_batch(self, command: Any, request_id: str, end_index: int) -> Any:
-        """`command` completes the commands before `end_index`."""
-        applied_count = max(self.applied_count, end_index)
-        fields = {"checkpoint": self._format_text(applied_count)}
-        fields |= {"if_checkpoint": self._stored_text} if self._stored_text else {}
+    def submit_batch(self, batch: Batch, is_forced: bool) -> Any:
+        digests = "".join(batch.digests)
+        self._prefix_hash.update(digests.encode())
+        step = {"source": self._file.source, "file_digest": self._file.file_digest, "command_digests": digests}
+        self._is_closed = False
+        step["prefix_digest"] = self._prefix_hash.hexdigest()
+        return self._submit_step(build_command(batch.entries, is_forced), step)
+
+    def close(self) -> None:
+        """It is a command of its own, so that a rerun still resumes if the last batch's response is lost."""
+        if not self._is_closed:
+            self._submit_step({"type": "batch", "commands": []}, {"closed": True})
+
+    def reload(self) -> "Checkpoint":
+        """Call it after CheckpointChangedError."""
+        if not (self._version or self._is_named):
+            return find_checkpoint(self._client, self._file, list_checkpoints(self._client) or [])
+        return Checkpoint(self._client, self._file, self.id, read_checkpoint(self._client, self.id), self._is_named)
+
+    def _submit_step(self, command: Any, step: dict[str, Any]) -> Any:
+        step = step | {"id": self.id, "if_version": self._version, "takes_over": self._is_named}
         try:
-            result = self._client.submit_command(command | fields, request_id)
-        except (RefusedError, RejectedError) as error:
-            details = error.response["error"]
-            if error.code == "version_mismatch" and details.get("field") == "if_checkpoint":
-                self._set_stored_text(details["message"].split("'")[1])
+            result = self._client.submit_command(command | {"import": step})
+        except RejectedError as error:
+            if error.field == "import.if_version":
                 raise CheckpointChangedError from error
-            if details.get("field") != "checkpoint" or error.command_index is not None:
-                raise
-            raise CheckpointUnsupportedError from error
-        self._stored_text, self.applied_count = fields["checkpoint"], applied_count
+            raise
+        self._version = result["log_index"]
         return result
 
-    def _set_stored_text(self, text: str) -> None:
-        """A checkpoint of other commands than those of the file counts as none."""
-        match = re.search(r":(\d+):", text)
-        count = min(int(match[1]), len(self._encoded_commands)) if match else 0
-        self._stored_text = text
-        self.applied_count = count if text == self._format_text(count) else 0
 
-    def _format_text(self, count: int) -> str:
-        digests = self._digests_by_count
-        known_count = max(known_count for known_count in digests if known_count <= count)
-        digest = digests[known_count].copy()
-        digest.update(b"".join(self._encoded_commands[known_count:count]))
-        self._digests_by_count = {0: digests[0], count: digest}
-        return f"{digests[0].hexdigest()[:_DIGEST_LENGTH]}:{count}:{digest.hexdigest()[:_DIGEST_LENGTH]}"
+def format_import_id(request_id: str) -> str:
+    """A request id may have characters that a name must not."""
+    is_name = re.fullmatch(r"\w[\w.:@+-]{0,127}", request_id, re.ASCII)
+    return request_id if is_name else hashlib.sha256(request_id.encode()).hexdigest()
+
+
+def list_checkpoints(client: Client) -> list[Any] | None:
+    """Returns None if the active module is that of release 0.5."""
+    try:
+        return list(client.read_list(_PATH, _LINEARIZABLE)["items"])
+    except NotFoundError:
+        return None
+
+
+def read_checkpoint(client: Client, import_id: str) -> Any:
+    return client.read_json(f"{_PATH}/{quote_segment(import_id)}", _LINEARIZABLE)["item"]
+
+
+def _is_prefix(file: ImportFile, item: Any) -> bool:
+    return bool(combine_digests(file.digests[:item["applied_count"]]) == item["prefix_digest"])
+
+
+def _split_digests(text: str) -> list[str]:
+    return [text[offset:offset + DIGEST_LENGTH] for offset in range(0, len(text), DIGEST_LENGTH)]
+
+
+def _list_applied_digests(file: ImportFile, item: Any) -> list[str]:
+    if _is_prefix(file, item):
+        return file.digests[:item["applied_count"]]
+    digests = _split_digests(item["command_digests"])
+    if combine_digests(digests) != item["prefix_digest"]:
+        raise UsageError(
+            f"the file does not start with the {item['applied_count']} commands that import {item['id']} has applied, "
+            "and the cluster no longer lists them; remove them from the file, and pass a new --request-id"
+        )
+    return digests
+
+
+def find_checkpoint(client: Client, file: ImportFile, items: list[Any]) -> Checkpoint:
+    """Returns the open import that `file` resumes, or a new one. `items` are all checkpoints.
+
+    Raises UsageError if `file` has a command of an open import that it does not resume.
+    """
+    open_items = [read_checkpoint(client, item["id"]) for item in items if not item["closed"]]
+    resumable_items = [
+        item
+        for item in open_items
+        if item["file_digest"] == file.file_digest or (item["source"] == file.source and _is_prefix(file, item))
+    ]
+    if resumable_items:
+        item = max(resumable_items, key=lambda item: (item["file_digest"] == file.file_digest, item["applied_count"]))
+        return Checkpoint(client, file, item["id"], item, is_named=False)
+    # An edited file must skip the common commands, an unrelated one must apply them, and only the operator knows which.
+    digests = set(file.digests)
+    for item in open_items:
+        common_count = len(digests.intersection(_split_digests(item["command_digests"])))
+        is_list_partial = len(item["command_digests"]) < item["applied_count"] * DIGEST_LENGTH
+        if common_count or (is_list_partial and item["source"] == file.source):
+            raise UsageError(
+                f"the incomplete import of {item['source']} has applied commands of this file "
+                f"({output.format_count(common_count, 'command')} at least); pass --request-id {item['id']} to skip "
+                f"them; to apply the whole file, pass a new --request-id, or run `clustermapctl checkpoint close "
+                f"{item['id']}`"
+            )
+    # Every run takes the next number, so only one of them, or one delayed request, applies its first batch under it.
+    numbers = [int(match[1]) for item in items if (match := re.fullmatch(r"import-(\d{1,18})", item["id"]))]
+    return Checkpoint(client, file, f"import-{max(numbers, default=0) + 1}", None, is_named=False)

@@ -49,6 +49,10 @@ def _list_kept_records(commands: list[Any]) -> dict[str, dict[str, Any]]:
     return creations
 
 
+def list_created_records(commands: list[Any]) -> set[str]:
+    return {name for creations in _list_kept_records(commands).values() for name in creations}
+
+
 def _read_age_s(client: Client, log_index: int) -> float:
     """Returns the time from the command at `log_index` to the newest one, or infinity if it is not retained."""
     if not log_index or (result := epochs.find_result(client, log_index)) is None:
@@ -79,12 +83,6 @@ class DaemonInventory:
         self._keys = {key for key, command in named_commands if command["type"] == "daemon.create"}
         self._keys -= {key for key, command in named_commands if command["type"] == "daemon.remove"}
         self._daemons = _read_records(client, "daemon") if self._keys else {}
-        # A daemon that any command gives a public key is a credential, whose removal may have been a revocation.
-        credential_keys = {key for key, command in named_commands if "public_key" in command}
-        self._missing_keys = self._keys - self._daemons.keys() - credential_keys
-
-    def concerns_missing_daemon(self, command: Any) -> bool:
-        return command["type"].startswith("daemon.") and format_record_name("daemon", command) in self._missing_keys
 
     def is_in_map(self, command: Any) -> bool:
         """True for the creation of a daemon that exists with exactly these fields."""

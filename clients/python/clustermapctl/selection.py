@@ -30,16 +30,34 @@ def list_selected_ids(invocation: Invocation) -> list[int]:
     return ids
 
 
+def run_tombstone_command(invocation: Invocation) -> Any:
+    """A removed daemon is in no host, so --host and --rack select tombstones by the location of their latest disk."""
+    options = invocation.options
+    if not options.id and bool(options.host) != bool(options.rack):
+        field, name = ("host", options.host) if options.host else ("rack", options.rack)
+        items = invocation.client.read_list("/v1/tombstones", {"consistency": "linearizable"})["items"]
+        options.id = [item["id"] for item in items if item["disks"][-1][field] == name] or _list_earlier_ids(invocation)
+        if not options.id:
+            raise UsageError(f"{field} {name!r} has no tombstone")
+        options.host = options.rack = None
+    return run_command(invocation)
+
+
+def _list_earlier_ids(invocation: Invocation) -> list[int]:
+    """An earlier run with this --request-id may have deleted the selected records. The service compares the bodies."""
+    result = writes.find_earlier_result(invocation)
+    commands = writes.read_recorded_commands(invocation.client, result) if result else []
+    has_same_type = {command["type"] for command in commands} == {invocation.operation.command_type}
+    return [command["id"] for command in commands] if has_same_type else []
+
+
 def run_command(invocation: Invocation) -> Any:
     try:
         invocation.options.id = list_selected_ids(invocation)
     except _EmptyLocationError:
-        # An earlier run with this --request-id may have removed the daemons. The service compares the bodies.
-        result = writes.find_earlier_result(invocation)
-        commands = writes.read_recorded_commands(invocation.client, result) if result else []
-        if {command["type"] for command in commands} != {invocation.operation.command_type}:
+        if not (earlier_ids := _list_earlier_ids(invocation)):
             raise
-        invocation.options.id = [command["id"] for command in commands]
+        invocation.options.id = earlier_ids
     return writes.run_daemon_command(invocation)
 
 

@@ -90,6 +90,10 @@ _OVERVIEW = [
         ],
         bulk_import.import_file, views.render_import,
     ),
+    Operation(
+        "checkpoint close", "Abandon an incomplete import, so that other files may have its commands", COMMAND_ROUTE,
+        [Argument("id", "the id of the import")], bulk_import.close_import, views.render_result,
+    ),
 ]
 
 _FOR_SEVERAL_DAEMONS = Customization(selection.ARGUMENTS, run=selection.run_command)
@@ -131,6 +135,9 @@ _CUSTOMIZATIONS = {
     "daemon mark-lost": _FOR_SEVERAL_DAEMONS,
     "acting-group list": Customization(render=views.render_acting_sets, name="acting-set list"),
     "daemon remove": _FOR_SEVERAL_DAEMONS,
+    "daemon release-disk": Customization(selection.ARGUMENTS, run=selection.run_tombstone_command),
+    "tombstone list": Customization(render=views.render_tombstones),
+    "checkpoint list": Customization(render=views.make_table_renderer("id source principal applied_count closed")),
     "flag set": _FOR_CLUSTER_BY_DEFAULT,
     "flag unset": _FOR_CLUSTER_BY_DEFAULT,
     "pool list": Customization(

@@ -23,64 +23,20 @@ _CONTROLLER_PRINCIPALS = ("@controller", "@peering")
 # These depend on the time of the run, on its options, or on the current names of the pools.
 _VARIABLE_FIELDS = ("ttl_seconds", "if_not_removed_after", "force", "pool", "pools")
 _CONFLICT_TIMEOUT_S = 30
-_REPORT_LIFETIME_S = 15
-_REPORT_POLL_INTERVAL_S = 0.5
 
 
 def _make_rejection(code: str, message: str) -> RejectedError:
     return RejectedError({"error": {"code": code, "message": message, "retryable": False}})
 
 
-def _has_booted_daemon(client: Client) -> bool:
+def _check_no_pool_deleted(client: Client, commands: list[Any]) -> None:
+    """A daemon writes without a grant and reports only later, so nothing shows that a pool is still empty."""
+    if not (names := [command["name"] for command in commands if command["type"] == "pool.delete"]):
+        return
     daemons = client.read_list("/v1/daemons", {"consistency": "linearizable"})["items"]
-    return any(daemon["up_from_epoch"] for daemon in daemons)
-
-
-def _check_pools_empty(client: Client, commands: list[Any]) -> None:
-    """The service refuses to delete a pool with grants, so no client can add data after this check."""
-    names = [command["name"] for command in commands if command["type"] == "pool.delete"]
-    if not names or not _has_booted_daemon(client):
-        return
-    for pool in client.get_usage()["pools"]:
-        if pool["name"] not in names:
-            continue
-        # The size of a PG that is not active is unknown.
-        if pool["used_bytes"] or any(pool.get(f"{state}_pg_count") for state in ("unreported", "inactive", "unplaced")):
-            contents = f"holds {pool['used_bytes']} bytes" if pool["used_bytes"] else "is not reported empty"
-            message = f"undo would delete pool {pool['name']}, which {contents}; pass --force to proceed"
-            raise _make_rejection("unsafe_change", message)
-
-
-def _may_grant_pools(client: Client, result: Any, names: set[str]) -> bool:
-    if result["status"] != "applied" or result["principal"] in _CONTROLLER_PRINCIPALS:
-        return False
-    if (commands := parse_visible_commands(result)) is None:
-        return any(name.startswith("client ") for name in _list_written_names(client, result["epoch"]))
-    return any(command["type"] == "client.grant" and names & command["pools"].keys() for command in commands)
-
-
-def _wait_for_later_reports(client: Client, log_index: int, commands: list[Any]) -> None:
-    """Outlasts the status reports that may precede a write to one of the pools that `commands` delete."""
-    names = {command["name"] for command in commands if command["type"] == "pool.delete"}
-    if not names or not _has_booted_daemon(client):
-        return
-    # A daemon writes without a grant, so the first wait is unconditional. A grant during a wait repeats it.
-    has_waited = False
-    while True:
-        results = epochs.iterate_results(client, log_index + 1)
-        indexes = [result["log_index"] for result in results if _may_grant_pools(client, result, names)]
-        if has_waited and not indexes:
-            return
-        log_index, has_waited = max(indexes, default=log_index), True
-        _check_pools_empty(client, commands)
-        for name in names & _read_pool_ids(client).keys():
-            if client.read_json("/v1/clients", {"pool": name, "limit": 1, "consistency": "linearizable"})["items"]:
-                raise _make_rejection("unsafe_change", f"clients have grants for pool {name}; pass --force to proceed")
-        output.print_diagnostic(f"waiting {_REPORT_LIFETIME_S} s for status reports that follow every earlier write")
-        deadline = time.monotonic() + _REPORT_LIFETIME_S
-        while time.monotonic() < deadline:
-            time.sleep(_REPORT_POLL_INTERVAL_S)
-            _check_pools_empty(client, commands)
+    if any(daemon["up_from_epoch"] for daemon in daemons):
+        message = f"undo deletes no pool once a daemon has booted; use `clustermapctl pool delete {names[0]}`"
+        raise _make_rejection("failed_precondition", message)
 
 
 def _make_conflict(log_index: int, names: set[str]) -> RejectedError:
@@ -215,28 +171,20 @@ def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]
     for command in plan.commands:
         if command["type"] in _CREDENTIAL_TYPES and command.get("if_version") == 0:
             command["if_not_removed_after"] = checked_index
-    if not options.force:
-        _check_pools_empty(client, plan.commands)
+    _check_no_pool_deleted(client, plan.commands)
     preview = _check_no_side_effect(client, plan, options.force)
     _check_pool_ids(client, plan.commands, pool_ids)
     check_restored_items(plan, preview)
 
     @functools.cache
     def get_commit_delay_ms(version: int) -> int:
-        # The module of release 0.4, whose preview has no hash, ends every fence at its `expires_at_ms`.
-        if "changes_hash" not in preview:
-            return 0
         return read_commit_delay_ms(client, version, options.log_index, preview.get("fence_commits", []))
 
     correct_fence_ttls(plan, preview, get_commit_delay_ms)
     # Neither `if_version` nor the hash covers the daemons, hosts and racks to which the written records refer.
     has_references = bool(list_topology_references(plan.commands))
-    if "changes_hash" in preview:
-        batch = {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}
-        return batch, checked_index if has_references else None
-    # The module of release 0.4 has no such condition.
-    has_dependencies = list_targets(plan.commands) & RECORD_KINDS.keys() or _list_pool_names(plan.commands)
-    return writes.combine_commands(plan.commands), checked_index if has_dependencies or has_references else None
+    batch = {"type": "batch", "commands": plan.commands, "if_changes_hash": preview["changes_hash"]}
+    return batch, checked_index if has_references else None
 
 
 def _omit_variable_fields(commands: list[Any]) -> list[Any]:
@@ -264,16 +212,11 @@ def undo_command(invocation: Invocation) -> Any:
         writes.confirm_action(invocation, f"undo {options.log_index} sends {description}")
         options.yes = True
     # After the confirmation, which can take any time.
-    deadline = None
+    deadline = time.monotonic() + _CONFLICT_TIMEOUT_S
     while True:
         try:
-            if deadline is None:
-                if not (options.force or options.dry_run):
-                    _wait_for_later_reports(invocation.client, options.log_index, plan.commands)
-                deadline = time.monotonic() + _CONFLICT_TIMEOUT_S
             if time.monotonic() >= deadline:
                 message = f"other commands conflicted for {_CONFLICT_TIMEOUT_S} s; repeat it after them"
-                message += ", or in an upgrade after `upgrade finalize`"
                 raise _make_rejection("version_mismatch", message)
             command, checked_index = _check_plan(invocation, plan, pool_ids)
         except RejectedError:

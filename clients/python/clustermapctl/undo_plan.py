@@ -28,7 +28,8 @@ _UNRELATED_TYPES = ("daemon.confirm_alive", "daemon.set_source", "blocklist.conf
 _IRREVERSIBLE_TYPES = {
     "daemon.mark_down": "only its next boot marks a daemon up",
     "daemon.mark_lost": "its peers have already given up its data",
-    "daemon.replace": "the old disk may be gone; to use it again, replace the daemon with the old key",
+    "daemon.release_disk": "the disk may be erased",
+    "daemon.restore_disk": "use `daemon replace` or `daemon remove`",
     "feature.require": "subscribers may already rely on the feature",
     "pool.delete": "daemons may already have deleted the pool's objects",
     "token.create": "the history has no tokens; use `token revoke`",
@@ -133,6 +134,13 @@ def _select_own_deletions(client: Client, result: Any, other_results: list[Any],
     return {name for name in deleted_names if _has_overlap({name}, targets)}
 
 
+def _read_retired_disks(client: Client, result: Any) -> dict[int, Any]:
+    """Returns by daemon id the disks that the command of `result` has added to a tombstone."""
+    changes = epochs.read_epochs(client, result["epoch"], result["epoch"])[0]["changes"]
+    tombstones = [change["item"] for change in changes if change["kind"] == "tombstone" and change["item"]]
+    return {item["id"]: item["disks"][-1] for item in tombstones if item["version"] == result["log_index"]}
+
+
 def _read_own_changes(client: Client, result: Any) -> list[Any]:
     """An epoch has only the net effect of its commands, so no other of them may concern the same records."""
     epoch, log_index = result["epoch"], result["log_index"]
@@ -211,9 +219,12 @@ def _restore_flag(previous: Any, current: Any) -> Iterator[dict[str, Any]]:
     yield from _write_record("flag", previous, current)
 
 
-def _invert_change(change: Any, is_host_moved: bool) -> list[dict[str, Any]]:
+def _invert_change(change: Any, is_host_moved: bool, retired_disks: dict[int, Any]) -> list[dict[str, Any]]:
     kind, previous, current = change["kind"], change["previous_item"], change["item"]
-    if previous is None:
+    if kind == "daemon" and previous and (disk := retired_disks.get(previous["id"])):
+        restoration = {"type": "daemon.restore_disk", "id": previous["id"], "epoch": disk["epoch"]}
+        commands = [restoration, *_restore_daemon(previous, current or disk, is_host_moved)]
+    elif previous is None:
         confirmation = {"confirm": current["name"]} if kind == "pool" else {}
         commands = [{"type": RECORD_KINDS[kind].removal} | select_identity(kind, current) | confirmation]
     elif kind == "pool":
@@ -235,9 +246,15 @@ def _get_order(change: Any) -> int:
     return (3 if is_deleted else 1) if is_container else (0 if is_deleted else 2)
 
 
-def _check_daemons_restorable(commands: list[Any], changes: list[Any]) -> None:
-    """No command restores `lost_epoch`, or the key of an existing daemon without declaring its disk empty."""
-    removed_ids = {command["id"] for command in commands if command["type"] == "daemon.remove"}
+def _check_daemons_restorable(commands: list[Any], changes: list[Any], retired_disks: dict[int, Any]) -> None:
+    """Only a tombstone restores `lost_epoch`, or the key of an existing daemon without declaring its disk empty."""
+    for command in commands:
+        if command["type"] == "daemon.replace" and int(command["id"]) not in retired_disks:
+            raise UsageError(
+                f"daemon.replace cannot be undone: it left no tombstone of daemon {command['id']}; to use the old "
+                "disk again, replace the daemon with the old key"
+            )
+    removed_ids = {command["id"] for command in commands if command["type"] == "daemon.remove"} - retired_disks.keys()
     for change in changes:
         previous = change["previous_item"]
         if change["kind"] != "daemon" or previous is None or previous["id"] not in removed_ids:
@@ -284,17 +301,19 @@ def plan_undo(client: Client, log_index: int) -> UndoPlan:
             raise UsageError(f"{command['type']} cannot be undone: {reason}")
     changes = _read_own_changes(client, result)
     changes = sorted((change for change in changes if not epochs.is_unchanged(change)), key=_get_order)
-    _check_daemons_restorable(commands, changes)
+    retired_disks = _read_retired_disks(client, result)
+    _check_daemons_restorable(commands, changes, retired_disks)
     _check_fields_restorable(changes)
     moved_hosts = {command["host"] for command in commands if command["type"] == "host.move"}
     if moved_hosts and any(command["type"].startswith("daemon.") for command in commands):
         raise UsageError(f"command {log_index} combines host.move with other changes of daemons")
     previous_daemons = [change["previous_item"] for change in changes if change["kind"] == "daemon"]
     racks = {daemon["host"]: daemon["rack"] for daemon in previous_daemons if daemon and daemon["host"] in moved_hosts}
+    inversions = [(_get_order(change), _invert_change(change, bool(racks), retired_disks)) for change in changes]
     # A move deletes the flags of a vacated rack, so it follows their removal.
-    plan = [command for change in changes if not _get_order(change) for command in _invert_change(change, bool(racks))]
+    plan = [command for order, inversion in inversions if not order for command in inversion]
     plan += [{"type": "host.move", "host": host, "rack": rack, "if_version": log_index} for host, rack in racks.items()]
-    plan += [command for change in changes if _get_order(change) for command in _invert_change(change, bool(racks))]
+    plan += [command for order, inversion in inversions if order for command in inversion]
     if not plan:
         raise UsageError(f"command {log_index} changed no record that a command can restore")
     # The other commands use the current names of the pools.

@@ -35,12 +35,18 @@ def render_token(result: Any) -> list[str]:
 
 def render_import(result: Any) -> list[str]:
     if result["status"] == "dry_run":
-        return _render_preview(result)
+        skipped = [f"{format_count(result['resumed_count'], 'command')} would be skipped as applied"]
+        return _render_preview(result) + skipped * bool(result["resumed_count"])
     if result["status"] == "incomplete":
         return [f"incomplete: the map lacks {format_count(len(result['missing_records']), 'record')} of this file"]
     resumed = f" ({result['resumed_count']} by an earlier run)" if result["resumed_count"] else ""
     summary = f"applied {format_count(result['command_count'], 'command')}{resumed}, up to epoch {result['epoch']}"
     return [summary, *_render_deleted_overrides(result)]
+
+
+def render_tombstones(document: Any) -> list[str]:
+    rows = [item | disk for item in document["items"] for disk in item["disks"]]
+    return make_table_renderer("id epoch host rack removed lost public_key")(document | {"items": rows})
 
 
 def render_acting_sets(document: Any) -> list[str]:

@@ -139,6 +139,22 @@ clustermap_error clustermap_find_daemon(const clustermap_map* map, uint32_t daem
   });
 }
 
+clustermap_error clustermap_is_daemon_lost(const clustermap_map* map, uint32_t daemon_id, uint64_t epoch,
+                                           bool* is_lost) {
+  return call_guarded([&] {
+    *is_lost = get_stored_map(map).is_daemon_lost(daemon_id, epoch);
+    return CLUSTERMAP_OK;
+  });
+}
+
+clustermap_error clustermap_list_tombstones(const clustermap_map* map, clustermap_tombstone* tombstones,
+                                            size_t capacity, size_t* count) {
+  return call_guarded([&] {
+    return copy_items(get_stored_map(map).list_tombstones(), tombstones, capacity, count,
+                      [](const Tombstone& item) { return clustermap_tombstone{item.id, item.epoch, item.is_lost}; });
+  });
+}
+
 clustermap_error clustermap_find_pool(const clustermap_map* map, const char* pool_name, clustermap_pool* pool) {
   return find_pool(map, std::string_view(get_text_or_empty(pool_name)), pool);
 }

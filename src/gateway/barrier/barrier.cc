@@ -1,7 +1,7 @@
 #include "gateway/barrier/barrier.h"
 
+#include "map/copies.h"
 #include "map/keys.h"
-#include "map/withdrawal.h"
 
 namespace clustermap::gateway {
 

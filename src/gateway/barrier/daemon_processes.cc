@@ -2,9 +2,9 @@
 
 #include <absl/strings/numbers.h>
 
+#include "map/copies.h"
 #include "map/keys.h"
 #include "map/serving.h"
-#include "map/withdrawal.h"
 
 namespace clustermap::gateway {
 namespace {

@@ -40,8 +40,9 @@ pb::ControllerQuery make_risk_query(const abi::Claims& preconditions, const pb::
   for (const uint64_t id : preconditions.list_numbers(ClaimKind::kSafeToErase)) query.add_destroyed_ids(id);
   for (const uint64_t id : preconditions.list_numbers(ClaimKind::kSafeToMaintain)) query.add_maintained_ids(id);
   for (const uint64_t id : preconditions.list_numbers(ClaimKind::kSafeMinSize)) query.add_min_size_pool_ids(id);
-  query.set_needs_evidence(query.stopped_ids_size() + query.destroyed_ids_size() + query.maintained_ids_size() +
-                               query.min_size_pool_ids_size() >
+  for (const uint64_t epoch : preconditions.list_numbers(ClaimKind::kSafeToRelease)) query.set_release_epoch(epoch);
+  query.set_needs_evidence(query.release_epoch() + query.stopped_ids_size() + query.destroyed_ids_size() +
+                               query.maintained_ids_size() + query.min_size_pool_ids_size() >
                            0);
   for (const pb::Write& write : result.writes()) {
     if (contains_key(to_mask(Section::kTopology) | to_mask(Section::kPools), write.key())) *query.add_writes() = write;
@@ -148,7 +149,7 @@ Effect CommandAdmission::handle_feature_gap(const Result<std::string>& gap) {
 
 Effect CommandAdmission::check_risks() {
   if (!risk_query_.needs_evidence()) return submit_command();
-  // The controller must know every daemon that an acknowledged command has withdrawn.
+  // The controller must know every daemon that an acknowledged command has taken out of service.
   CHECK_INVARIANT(options_.is_current);
   return enter_state(State::kRiskCheck, QueryController{std::exchange(risk_query_, {})});
 }

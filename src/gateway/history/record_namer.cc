@@ -29,7 +29,8 @@ std::string RecordNamer::format_name(std::string_view key) const {
   const std::string_view suffix = key.substr(prefix.size());
   const std::string_view head = suffix.substr(0, suffix.find('/'));
   const std::string_view tail = suffix.substr(suffix.find('/') + 1);
-  if (prefix == map::kDaemonPrefix || prefix == map::kMemberPrefix || prefix == map::kAliveGroupPrefix) {
+  if (prefix == map::kDaemonPrefix || prefix == map::kMemberPrefix || prefix == map::kAliveGroupPrefix ||
+      prefix == map::kTombstonePrefix) {
     return std::to_string(map::parse_key_number(key));
   }
   if (prefix == map::kPoolPrefix) return format_pool_name(map::parse_key_number(key), false);

@@ -3,9 +3,9 @@
 
 #include "gateway/health/severity.h"
 #include "gateway/routes/routes.h"
+#include "map/copies.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
-#include "map/withdrawal.h"
 
 namespace clustermap::gateway {
 namespace {

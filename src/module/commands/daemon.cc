@@ -1,11 +1,12 @@
 #include <cmath>
 
-#include "map/withdrawal.h"
+#include "map/copies.h"
 #include "module/attributes.h"
 #include "module/capacity.h"
 #include "module/commands/alive_epochs.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/evidence_guard.h"
+#include "module/commands/retired_disks.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
 #include "module/host_summary.h"
@@ -29,12 +30,7 @@ void set_public_key(fb::DaemonT& daemon, const Command& command) {
   daemon.public_key.assign(key.begin(), key.end());
 }
 
-// `host_daemon` is another daemon of the same host, or null.
-Status check_location(const Command& command, const fb::DaemonT& daemon, const fb::Daemon* host_daemon) {
-  if (host_daemon != nullptr && map::to_view(host_daemon->rack()) != daemon.rack) {
-    return make_error(kFailedPrecondition, "rack", "host ", daemon.host, " is in rack ",
-                      map::to_view(host_daemon->rack()), ", not ", daemon.rack, "; host.move changes its rack");
-  }
+Status check_spellings(const Command& command) {
   for (const std::string_view field : {"host", "rack", "device_class"}) RETURN_IF_ERROR(check_spelling(command, field));
   return {};
 }
@@ -54,10 +50,8 @@ Status create_daemon(Transaction& transaction, const Command& command) {
     return make_error(kAlreadyExists, "id", "daemon ", daemon.id, " already exists");
   }
   RETURN_IF_ERROR(check_version(command, 0));
-  if (read_totals(transaction).daemon_count >= kMaxDaemonCount) {
-    return make_error(kLimitExceeded, "id", "the map already has the maximum of ", kMaxDaemonCount, " daemons");
-  }
-  RETURN_IF_ERROR(check_location(command, daemon, find_host_daemon(transaction, daemon.host)));
+  RETURN_IF_ERROR(check_new_daemon(transaction, daemon));
+  RETURN_IF_ERROR(check_spellings(command));
   return store_daemon(transaction, daemon);
 }
 
@@ -76,20 +70,16 @@ Status relocate_daemon(Transaction& transaction, const Command& command) {
   const fb::Daemon* host_daemon = is_whole_host ? nullptr : find_host_daemon(transaction, daemon->host);
   if (host_daemon != nullptr) daemon->rack = map::to_view(host_daemon->rack());
   daemon->rack = std::string(command.fields.get_text("rack", daemon->rack));
-  RETURN_IF_ERROR(check_location(command, *daemon, host_daemon));
+  RETURN_IF_ERROR(check_rack(*daemon, host_daemon));
+  RETURN_IF_ERROR(check_spellings(command));
   RETURN_IF_ERROR(store_daemon(transaction, *daemon));
   RETURN_IF_ERROR(delete_invalid_overrides(transaction, make_override_index_prefix(daemon->id)));
   return delete_vacated_scopes(transaction, previous_host, previous_rack);
 }
 
-// Call it before the write.
-void guard_withdrawal(Transaction& transaction, const Command& command, abi::ClaimKind kind, DaemonId id) {
-  const fb::Daemon& daemon = *map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
-  if (map::may_hold_data(daemon)) require_safety(transaction, command, kind, daemon);
-}
-
 Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  guard_withdrawal(transaction, command, abi::ClaimKind::kSafeToErase, daemon.id);
+  RETURN_IF_ERROR(check_key_is_new(transaction, daemon, command.fields.get_text("public_key")));
+  RETURN_IF_ERROR(retire_disk(transaction, command, daemon.id, /*is_removal=*/false));
   daemon.fullness = fb::Fullness::Unreported;
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::Replaced);
   set_public_key(daemon, command);
@@ -153,16 +143,10 @@ Status mark_daemon_out(Transaction&, const Command&, fb::DaemonT& daemon) {
 }
 
 Status mark_daemon_down(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  if (daemon.up) guard_withdrawal(transaction, command, abi::ClaimKind::kSafeToStop, daemon.id);
+  const fb::Daemon& stored = *map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(daemon.id));
+  if (daemon.up && map::may_hold_data(stored))
+    require_safety(transaction, command, abi::ClaimKind::kSafeToStop, stored);
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::MarkedDown);
-  return {};
-}
-
-Status mark_daemon_lost(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
-  if (daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is up; mark it down first");
-  RETURN_IF_ERROR(require_force(command, "id", "PGs would resume without daemon ", daemon.id,
-                                ", and lose each write that only it holds"));
-  if (daemon.lost_epoch <= daemon.up_from_epoch) daemon.lost_epoch = transaction.get_header().epoch;
   return {};
 }
 
@@ -177,7 +161,7 @@ Status remove_daemon(Transaction& transaction, const Command& command) {
     RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon->id, " was ", initial->up() ? "up" : "in",
                                   " before this batch, so its data has not moved"));
   }
-  guard_withdrawal(transaction, command, abi::ClaimKind::kSafeToErase, daemon->id);
+  RETURN_IF_ERROR(retire_disk(transaction, command, daemon->id, /*is_removal=*/true));
   if (const std::string key = map::make_daemon_source_key(daemon->id); transaction.find_record(key)) {
     RETURN_IF_ERROR(transaction.delete_record(key));
   }
@@ -196,6 +180,7 @@ void estimate_dependent_fuel(const RecordReader& records, const JsonValue& field
 
 void estimate_removal_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   estimate_dependent_fuel(records, fields, estimate);
+  estimate_tombstone_fuel(records, fields, estimate);
   if (!estimate.is_saturated() && HostRecords::seek_key(map::kActingGroupPrefix)) estimate.add_unknown_records();
 }
 
@@ -249,7 +234,9 @@ constexpr Field kCreateFields[] = {
     {"device_class", kName, "The device class, such as ssd", kOptional},
     {"public_key", kPublicKey, "The public key, which the daemon needs to boot", kOptional},
 };
-constexpr Field kReplaceFields[] = {kDaemonIdField, {"public_key", kPublicKey, "The new public key"}};
+constexpr Field kReplaceFields[] = {
+    kDaemonIdField,
+    {"public_key", kPublicKey, "A new public key, with which no current or unreleased disk of the daemon has booted"}};
 constexpr Field kRelocateFields[] = {
     kDaemonIdField,
     {"device_class", kNameOrEmpty, "The new device class; empty for none", kOptional},
@@ -274,11 +261,13 @@ constexpr CommandType kDaemonTypes[] = {
     {.name = "daemon.replace",
      .role = Role::kOperator,
      .summary = "Install a new disk with the same placement",
-     .details = "Marks the daemon down and clears its addresses. Its next boot marks it in",
+     .details = "Marks the daemon down, clears its addresses and leaves a tombstone of the old disk. Its next boot "
+                "marks it in",
      .consequence = "marks the daemon down and invalidates its key",
      .fields = kReplaceFields,
      .example = R"({"id": 7, "public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
      .apply_command = update_daemon<replace_daemon>,
+     .estimate_fuel = estimate_tombstone_fuel,
      .may_stop_daemon = true},
     {.name = "daemon.update",
      .role = Role::kOperator,
@@ -321,18 +310,11 @@ constexpr CommandType kDaemonTypes[] = {
      .apply_command = update_daemon<mark_daemon_down>,
      .is_priority = true,
      .may_stop_daemon = true},
-    {.name = "daemon.mark_lost",
-     .role = Role::kOperator,
-     .summary = "Declare the data of a down daemon lost, so that PGs stop waiting for it",
-     .details = "Sets `lost_epoch`. It always needs `force`",
-     .consequence = "can permanently lose acknowledged writes that only this daemon holds",
-     .fields = kIdFields,
-     .example = R"({"id": 7, "force": true})",
-     .apply_command = update_daemon<mark_daemon_lost>},
     {.name = "daemon.remove",
      .role = Role::kOperator,
      .summary = "Delete a daemon, its attributes and every override that names it",
-     .details = "It leaves the temporary acting sets. A host or rack without a daemon loses its flags and attributes",
+     .details = "Its disk gets a tombstone, and it leaves the temporary acting sets. A host or rack without a daemon "
+                "loses its flags and attributes",
      .consequence = "deletes each daemon and the overrides that name it",
      .fields = kIdFields,
      .example = R"({"id": 7})",

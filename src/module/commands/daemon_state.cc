@@ -22,6 +22,18 @@ Status store_daemon(Transaction& transaction, fb::DaemonT& daemon) {
   return transaction.put_record(map::make_daemon_key(daemon.id), daemon);
 }
 
+Status check_rack(const fb::DaemonT& daemon, const fb::Daemon* host_daemon) {
+  if (host_daemon == nullptr || map::to_view(host_daemon->rack()) == daemon.rack) return {};
+  return make_error(kFailedPrecondition, "rack", "host ", daemon.host, " is in rack ",
+                    map::to_view(host_daemon->rack()), ", not ", daemon.rack, "; host.move changes its rack");
+}
+
+Status check_new_daemon(const RecordReader& records, const fb::DaemonT& daemon) {
+  if (read_totals(records).daemon_count >= kMaxDaemonCount)
+    return make_error(kLimitExceeded, "id", "the map already has the maximum of ", kMaxDaemonCount, " daemons");
+  return check_rack(daemon, find_host_daemon(records, daemon.host));
+}
+
 Status check_up_ratio(const RecordReader& records) {
   const fb::TotalsT totals = read_totals(records);
   if (!has_low_up_ratio(totals)) return {};

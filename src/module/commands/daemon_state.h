@@ -11,6 +11,11 @@ inline constexpr Field kDaemonIdField{"id", kDaemonId, "The daemon id"};
 Result<fb::DaemonT> load_daemon(const RecordReader& records, const Command& command);
 Status store_daemon(Transaction& transaction, fb::DaemonT& daemon);
 
+// Returns `failed_precondition` if `host_daemon`, which is another daemon of the same host or null, has another rack.
+Status check_rack(const fb::DaemonT& daemon, const fb::Daemon* host_daemon);
+// Checks the rack of a daemon that the map lacks, and the limit on the number of daemons.
+Status check_new_daemon(const RecordReader& records, const fb::DaemonT& daemon);
+
 // The handler of a command that `kModifyDaemon` applies to one existing daemon.
 template <Status (*kModifyDaemon)(Transaction&, const Command&, fb::DaemonT&)>
 Status update_daemon(Transaction& transaction, const Command& command) {

@@ -2,8 +2,8 @@
 
 #include <charconv>
 
+#include "map/copies.h"
 #include "map/placement_inputs.h"
-#include "map/withdrawal.h"
 
 namespace clustermap::module {
 namespace {
@@ -11,11 +11,11 @@ namespace {
 using abi::ClaimKind;
 
 // Orders the requests that pass on status reports: one may count on a copy that arrived after another was judged.
-// Nothing else raises it, so other traffic cannot starve them.
-constexpr std::string_view kWithdrawalCountKey = "s/withdrawal_count";
+// Nothing else raises it, so other traffic cannot starve them. The key is stored data.
+constexpr std::string_view kGuardedRequestCountKey = "s/withdrawal_count";
 
-uint32_t read_withdrawal_count(const RecordReader& records) {
-  const auto value = records.find_record(kWithdrawalCountKey);
+uint32_t read_guarded_request_count(const RecordReader& records) {
+  const auto value = records.find_record(kGuardedRequestCountKey);
   return value ? map::parse_key_number(*value) : 0;
 }
 
@@ -47,7 +47,7 @@ bool depends_on_placement(const abi::Claims& preconditions) {
 
 Error make_stale_error(const auto&... cause) { return make_error(kStaleEvidence, "", cause...); }
 
-Status check_copies(const Transaction& transaction, const abi::Claims& evidence, ClaimKind kind) {
+Status check_counted_copies(const Transaction& transaction, const abi::Claims& evidence, ClaimKind kind) {
   const std::vector<uint64_t> epochs = evidence.list_numbers(ClaimKind::kEpoch);
   const bool counts_noout = evidence.contains(ClaimKind::kSafeToMaintain);
   std::string checked_host;
@@ -57,7 +57,7 @@ Status check_copies(const Transaction& transaction, const abi::Claims& evidence,
     const auto* daemon = map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
     if (daemon == nullptr || !daemon->up() || epochs.empty() || daemon->up_from_epoch() > epochs.front() ||
         (kind == ClaimKind::kActiveCopy && !is_active(*daemon))) {
-      return make_stale_error("daemon ", id, " was withdrawn after its copies were counted");
+      return make_stale_error("daemon ", id, " became unavailable after its copies were counted");
     }
     if (checked_host == map::to_view(daemon->host())) continue;
     checked_host = map::to_view(daemon->host());
@@ -95,7 +95,8 @@ void require_safety(Transaction& transaction, const Command& command, ClaimKind 
   transaction.preconditions.add_claim(kind, daemon.id());
   transaction.preconditions.add_claim(ClaimKind::kBootEpoch, daemon.up_from_epoch());
   transaction.preconditions.add_claim(ClaimKind::kHasReports, has_reports ? 1 : 0);
-  if (has_reports) transaction.preconditions.add_claim(ClaimKind::kWithdrawalCount, read_withdrawal_count(transaction));
+  if (has_reports)
+    transaction.preconditions.add_claim(ClaimKind::kGuardedRequestCount, read_guarded_request_count(transaction));
 }
 
 void require_up_daemons(Transaction& transaction, const Command& command, PoolId pool_id) {
@@ -119,12 +120,13 @@ Status check_preconditions(Transaction& transaction) {
     return make_stale_error("the request needs a check by a gateway, and none was made on this state of the map");
   }
   RETURN_IF_ERROR(check_deadline(transaction, evidence));
-  RETURN_IF_ERROR(check_copies(transaction, evidence, ClaimKind::kCopy));
-  RETURN_IF_ERROR(check_copies(transaction, evidence, ClaimKind::kActiveCopy));
+  RETURN_IF_ERROR(check_counted_copies(transaction, evidence, ClaimKind::kCopy));
+  RETURN_IF_ERROR(check_counted_copies(transaction, evidence, ClaimKind::kActiveCopy));
   RETURN_IF_ERROR(check_min_sizes(transaction, evidence));
   if (depends_on_placement(preconditions)) RETURN_IF_ERROR(check_placement(transaction, evidence));
-  if (preconditions.contains(ClaimKind::kWithdrawalCount)) {
-    transaction.send_write(kWithdrawalCountKey, map::format_key_number(read_withdrawal_count(transaction) + 1));
+  if (preconditions.contains(ClaimKind::kGuardedRequestCount)) {
+    transaction.send_write(kGuardedRequestCountKey,
+                           map::format_key_number(read_guarded_request_count(transaction) + 1));
   }
   return {};
 }

@@ -1,4 +1,4 @@
-#include "map/withdrawal.h"
+#include "map/copies.h"
 #include "module/commands/evidence_guard.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "map/withdrawal.h"
+#include "map/copies.h"
 #include "module/attributes.h"
 #include "module/commands/acting_sets.h"
 #include "module/commands/evidence_guard.h"

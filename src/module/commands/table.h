@@ -7,12 +7,12 @@ namespace clustermap::module {
 
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
     kBlocklistCommands, kFlagCommands, kAttributeCommands, kTokenCommands, kRelayCommands, kAgentCommands,
-    kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kNextOnlyCommands;
+    kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kRetiredDiskCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands,     &kLivenessCommands, &kOverrideCommands,
-    &kPoolCommands,     &kFlagCommands,      &kAttributeCommands,  &kTokenCommands,    &kRelayCommands,
-    &kAgentCommands,    &kActingSetCommands, &kAliveEpochCommands, &kFeatureCommands,
+    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands,    &kRetiredDiskCommands, &kLivenessCommands,
+    &kOverrideCommands, &kPoolCommands,      &kFlagCommands,      &kAttributeCommands,   &kTokenCommands,
+    &kRelayCommands,    &kAgentCommands,     &kActingSetCommands, &kAliveEpochCommands,  &kFeatureCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

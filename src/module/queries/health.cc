@@ -45,6 +45,21 @@ void write_daemon_warnings(const Query& query) {
   }
 }
 
+void write_tombstone_warning(const Query& query) {
+  constexpr size_t kMaxNamedCount = 5;
+  std::string ids;
+  size_t count = 0;
+  query.records.scan_records(map::kTombstonePrefix, {}, [&](std::string_view key, std::string_view) {
+    ids += ++count > kMaxNamedCount ? " and more" : concatenate_text(count > 1 ? ", " : "", map::parse_key_number(key));
+    return count <= kMaxNamedCount;
+  });
+  if (count == 0) return;
+  write_warning(
+      query.writer, "disks_unreleased",
+      concatenate_text("the old disks of replaced or removed daemons must not be erased yet: ", ids),
+      "see `clustermapctl tombstone list`, and run `clustermapctl daemon release-disk ID` before each erasure");
+}
+
 void write_flag_warning(const Query& query, std::string_view name, std::string_view scope) {
   write_warning(query.writer, "flag_set", concatenate_text("flag ", name, " is set on ", scope),
                 concatenate_text("when the work is finished, run `clustermapctl flag unset ", name, " ", scope, "`"));
@@ -73,6 +88,7 @@ Status read_health(const Query& query) {
   query.writer.write_key("warnings").begin_array();
   RETURN_IF_ERROR(write_pool_warnings(query));
   write_daemon_warnings(query);
+  write_tombstone_warning(query);
   for (const std::string_view name : map::kFlagNames) write_flag_warnings(query, name);
   query.writer.end_array();
   return {};

@@ -106,15 +106,18 @@ def test_destructive_command_in_a_batch_needs_confirmation(ctl, tmp_path):
     assert [item["id"] for item in ctl.get_json("daemon list --host removed")["items"]] == [51]
 
 
-def test_repeated_import_creates_exactly_the_daemons_that_the_map_lacks(ctl, tmp_path):
+def test_new_import_creates_the_daemons_that_the_map_lacks_and_a_resumed_one_does_not(ctl, tmp_path):
     commands = [*make_daemons("repeated", range(60, 64)), {"type": "daemon.mark_in", "id": 64}]
     command = f"import {write_commands(tmp_path, commands)} --batch-size 2"
     ctl.run_command(command, 4)
     ctl.run_command("daemon create 64 --host repeated --rack r --weight 1")
-    for removed_id in (61, 62):
-        ctl.run_command(f"daemon remove {removed_id} --yes")
-        assert ctl.get_json(command)["resumed_count"] == 3
-        assert [item["id"] for item in ctl.get_json("daemon list --host repeated")["items"]] == list(range(60, 65))
+    ctl.run_command("daemon remove 61 --yes")
+    for option in ("--dry-run", ""):
+        result = ctl.get_json(f"{command} {option}", 11)
+        assert result["missing_records"] == ["daemon 61"]
+    ctl.run_command(f"checkpoint close {result['request_id']}")
+    assert ctl.get_json(command)["resumed_count"] == 3
+    assert [item["id"] for item in ctl.get_json("daemon list --host repeated")["items"]] == list(range(60, 65))
     ctl.run_command("daemon reweight 60 5")
     assert "already_exists" in ctl.run_command(command, 4).stderr
 

@@ -1,7 +1,6 @@
 """A repeated import applies no command twice, whatever the options of each run."""
 
 import contextlib
-import hashlib
 import itertools
 import json
 import os
@@ -10,16 +9,11 @@ import re
 import pytest
 
 from clustermap import Client
-from clustermap.config import load_config
-from clustermap.transport import encode_body
 from clustermapctl import bulk_import
 from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.scripted_gateway import serve_responses
 from harness.tokens import create_token
-from integration.restore.test_restore_limits import requires_release, select_release
-from integration.cli.test_undo_exactness import apply_alone
 
 # Fails without `force`.
 UNSAFE_COMMAND = {"type": "blocklist.add", "address": "10.0.0.0/8"}
@@ -30,6 +24,13 @@ PUBLIC_KEY = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="
 def ctl(open_cluster):
     with open_cluster(member_count=1) as cluster:
         yield Clustermapctl(cluster)
+
+
+@pytest.fixture(autouse=True)
+def close_imports(ctl):
+    yield
+    for item in ctl.get_json("checkpoint list --closed false")["items"]:
+        ctl.run_command(f"checkpoint close {item['id']}")
 
 
 @pytest.fixture
@@ -62,10 +63,9 @@ def test_rerun_on_another_machine_with_force_and_any_batch_size(ctl, tmp_path, p
     command = f"import {write_commands(tmp_path, [*make_attributes(prefix, 5), UNSAFE_COMMAND])} --request-id {prefix}"
     assert "--force" in ctl.run_command(f"{command} --batch-size 2", 4).stderr
     overwrite_attributes(ctl, prefix, 4)
-    options = {"env": {"XDG_STATE_HOME": str(tmp_path)}}
-    assert ctl.get_json(f"{command} --force --batch-size {batch_size}", **options)["resumed_count"] == 4
+    assert ctl.get_json(f"{command} --force --batch-size {batch_size}")["resumed_count"] == 4
     assert list_values(ctl, prefix) == ["later"] * 4 + ["imported"]
-    assert ctl.get_json(f"{command} --batch-size 3", **options)["resumed_count"] == 6
+    assert ctl.get_json(f"{command} --batch-size 3")["resumed_count"] == 6
     ctl.run_command(f"blocklist remove {UNSAFE_COMMAND['address']}")
 
 
@@ -76,17 +76,6 @@ def test_rerun_with_another_token(ctl, tmp_path, prefix):
     assert ctl.get_json(f"{command} --force")["resumed_count"] == 2
     assert list_values(ctl, prefix) == ["later"] * 2
     ctl.run_command(f"blocklist remove {UNSAFE_COMMAND['address']}")
-
-
-def test_rerun_stops_if_the_cluster_lacks_a_logged_batch(ctl, tmp_path, prefix):
-    command = f"import {write_commands(tmp_path, [*make_attributes(prefix, 2), UNSAFE_COMMAND])} --batch-size 2"
-    environment = {"XDG_STATE_HOME": str(tmp_path)}
-    ctl.run_command(command, 4, env=environment)
-    # As after a restore, the logged index has no such command, and the rerun's principal has no result.
-    (log_file,) = tmp_path.glob("clustermapctl/progress-*")
-    log_file.write_text(re.sub(r"(applied \S+) \d+", r"\1 1", log_file.read_text()))
-    environment["CLUSTERMAP_TOKEN"] = create_token(ctl.cluster, "successor", "operator")
-    assert "commands from line 1," in ctl.run_command(f"{command} --force", 2, env=environment).stderr
 
 
 def test_rerun_finds_a_batch_after_one_that_was_not_sent(ctl, tmp_path, prefix):
@@ -109,82 +98,6 @@ def test_correction_that_moves_the_boundary_of_a_batch(ctl, tmp_path, prefix):
     assert list_values(ctl, prefix).count("later") == 64
 
 
-@pytest.mark.parametrize("force", [{}, {"force": True}])
-def test_import_that_release_0_4_began_is_resumed(ctl, tmp_path, prefix, force):
-    """That release started again at the first line if the batch size differed."""
-    commands = make_attributes(prefix, 7)
-    for index, start, end in [(0, 0, 1), (0, 0, 3), (1, 3, 6)]:
-        batch = {"type": "batch", "commands": commands[start:end]} | force
-        digest = hashlib.sha256(encode_body([prefix, index, batch])).hexdigest()
-        ctl.cluster.apply_command(batch, request_id=f"import-{digest[:24]}-0")
-    overwrite_attributes(ctl, prefix, 6)
-    assert ctl.get_json(f"import {write_commands(tmp_path, commands)} --request-id {prefix}")["resumed_count"] == 6
-    assert list_values(ctl, prefix) == ["later"] * 6 + ["imported"]
-
-
-def test_rerun_cancels_a_delayed_batch(ctl, tmp_path, prefix):
-    command = f"import {write_commands(tmp_path, make_attributes(prefix, 2))}"
-    delayed_request = run_import_without_response(ctl, command)
-    ctl.run_command(f"{command} --batch-size 1")
-    overwrite_attributes(ctl, prefix, 2)
-    assert ctl.cluster.resolve_command(*delayed_request).json["error"]["code"] == "cancelled"
-    assert list_values(ctl, prefix) == ["later"] * 2
-
-
-def run_import_without_response(ctl, command, **options):
-    """Returns the body and the request id of the first batch, which does not reach the cluster."""
-    requests = []
-
-    def drop_write(request_id, body):
-        if request_id is None:
-            return 404, {"error": {"code": "not_found", "message": "no result"}}
-        requests.append((body, request_id))
-
-    with serve_responses(ctl.cluster, drop_write) as address:
-        ctl.run_command(f"{command} --member {address} --timeout 1", 6, **options)
-    return requests[0]
-
-
-def test_rerun_with_another_token_finds_the_batch_that_was_in_flight(ctl, tmp_path, prefix):
-    command = f"import {write_commands(tmp_path, make_attributes(prefix, 3))} --batch-size 2"
-    token = create_token(ctl.cluster, "interrupted", "operator")
-    request = run_import_without_response(ctl, command, env={"CLUSTERMAP_TOKEN": token})
-    assert ctl.cluster.resolve_command(*request, token=token).status == 200
-    overwrite_attributes(ctl, prefix, 2)
-    assert ctl.get_json(command)["resumed_count"] == 2
-    assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
-
-
-@pytest.mark.parametrize("is_index_retained", [True, False])
-def test_rerun_searches_the_audit_trail_from_the_logged_index(ctl, tmp_path, prefix, is_index_retained):
-    command = f"import {write_commands(tmp_path, [UNSAFE_COMMAND])}"
-    environment = {"XDG_STATE_HOME": str(tmp_path)}
-    last_index = ctl.cluster.apply_command(make_attributes(prefix, 1)[0])["log_index"]
-    ctl.cluster.members[0].get("/v1/flags?consistency=linearizable")
-    ctl.run_command(command, 4, env=environment)
-    (log_file,) = tmp_path.glob("clustermapctl/progress-*")
-    # As if the run had been killed before the response.
-    log_file.write_text(re.sub(r"failed \w+\n", "", log_file.read_text()))
-    assert log_file.read_text().endswith(f" {last_index}\n")
-    if not is_index_retained:
-        log_file.write_text(log_file.read_text().replace(f" {last_index}\n", " 1000000\n"))
-    environment["CLUSTERMAP_TOKEN"] = create_token(ctl.cluster, f"search-{int(is_index_retained)}", "operator")
-    error = ctl.run_command(command, 4 if is_index_retained else 2, env=environment).stderr
-    assert ("may have applied" in error) != is_index_retained
-
-
-def test_batch_that_a_rerun_found_by_its_result_is_skipped_with_another_token(ctl, tmp_path, prefix):
-    path = write_commands(tmp_path, [*make_attributes(prefix, 2), UNSAFE_COMMAND])
-    command = f"import {path} --batch-size 2 --request-id {prefix}"
-    ctl.run_command(command, 4)
-    environment = {"XDG_STATE_HOME": str(tmp_path)}
-    ctl.run_command(command, 4, env=environment)
-    overwrite_attributes(ctl, prefix, 2)
-    environment["CLUSTERMAP_TOKEN"] = create_token(ctl.cluster, "third-run", "operator")
-    ctl.run_command(command, 4, env=environment)
-    assert list_values(ctl, prefix) == ["later"] * 2
-
-
 @pytest.mark.parametrize("batch_size", [1, 1000])
 def test_rerun_on_another_machine_with_another_token(ctl, tmp_path, prefix, batch_size):
     commands = make_attributes(prefix, 3)
@@ -193,18 +106,8 @@ def test_rerun_on_another_machine_with_another_token(ctl, tmp_path, prefix, batc
     ctl.run_command(f"import {path} --request-id {prefix} --batch-size 2", 4, env=environment)
     overwrite_attributes(ctl, prefix, 2)
     command = f"import {write_commands(tmp_path, commands)} --request-id {prefix} --batch-size {batch_size}"
-    assert ctl.get_json(command, env={"XDG_STATE_HOME": str(tmp_path)})["resumed_count"] == 2
+    assert ctl.get_json(command)["resumed_count"] == 2
     assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
-
-
-def test_delayed_batch_of_another_token_is_rejected_after_the_rerun(ctl, tmp_path, prefix):
-    command = f"import {write_commands(tmp_path, make_attributes(prefix, 2))}"
-    token = create_token(ctl.cluster, "delayed", "operator")
-    delayed_request = run_import_without_response(ctl, command, env={"CLUSTERMAP_TOKEN": token})
-    ctl.run_command(command)
-    overwrite_attributes(ctl, prefix, 2)
-    assert ctl.cluster.resolve_command(*delayed_request, token=token).status == 409
-    assert list_values(ctl, prefix) == ["later"] * 2
 
 
 def test_checkpoint_of_other_commands_skips_nothing(ctl, tmp_path, prefix):
@@ -225,18 +128,6 @@ def test_no_repetition_of_an_incomplete_import_restores_a_credential(ctl, tmp_pa
         assert ctl.get_json(f"import {path}", 11)["missing_records"] == ["daemon 50", "client vm"]
 
 
-@requires_release
-def test_import_and_undo_work_with_the_module_of_an_earlier_release(create_cluster, tmp_path, prefix):
-    cluster = create_cluster(member_count=1, start=False)
-    select_release(cluster.members[0])
-    cluster.start()
-    ctl = Clustermapctl(cluster)
-    ctl.run_command(f"import {write_commands(tmp_path, make_attributes(prefix, 2))} --batch-size 1")
-    log_index = apply_alone(ctl, f"attribute set cluster {prefix}/0 later")
-    ctl.run_command(f"undo {log_index} --yes")
-    assert list_values(ctl, prefix) == ["imported"] * 2
-
-
 def test_batch_with_its_own_checkpoint_is_refused(ctl, tmp_path, prefix):
     batch = {"type": "batch", "commands": make_attributes(prefix, 1), "checkpoint": "own:2"}
     for command in (batch, batch | {"if_checkpoint": "own:1"}):
@@ -253,43 +144,6 @@ def test_checkpoint_does_not_block_an_import_on_a_full_map(create_cluster, tmp_p
     assert list_values(ctl, "full")[0] == "changed"
     path = write_commands(tmp_path, make_attributes("new", 1))
     assert "limit_exceeded" in ctl.run_command(f"import {path}", 4).stderr
-
-
-@pytest.mark.parametrize("common_count", [0, 1, 2])
-def test_imports_from_one_path_keep_separate_progress(ctl, tmp_path, prefix, common_count):
-    """Both files begin with the same `common_count` commands."""
-    header = make_attributes(f"{prefix}-header", common_count)
-    commands = [*header, *make_attributes(prefix, 4 - common_count)]
-    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 2", 4)
-    path = write_commands(tmp_path, [*header, *make_attributes(prefix, 4 - common_count, "later")])
-    ctl.run_command(f"import {path}")
-    assert ctl.get_json(f"import {path}")["resumed_count"] == 0
-    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 4
-    assert set(list_values(ctl, prefix)) == {"later"}
-    assert ctl.get_json(f"import {path}")["resumed_count"] == 0
-
-
-def test_concurrent_import_from_the_same_path_cancels_no_request(ctl, tmp_path, prefix):
-    other_results = []
-
-    def run_other_import(request_id, body):
-        if request_id is None:
-            return 404, {"error": {"code": "not_found", "message": "no result"}}
-        if not other_results:
-            other_results.append(ctl.get_json(f"import {write_commands(tmp_path, make_attributes(prefix, 1, 'b'))}"))
-        response = ctl.cluster.resolve_command(body, request_id)
-        return response.status, response.json
-
-    with serve_responses(ctl.cluster, run_other_import) as address:
-        result = ctl.get_json(f"import {write_commands(tmp_path, make_attributes(prefix, 1))} --member {address}")
-    assert result["request_id"] != other_results[0]["request_id"] and list_values(ctl, prefix) == ["imported"]
-
-
-def test_corrected_import_leaves_no_file(ctl, tmp_path, prefix):
-    commands, environment = make_attributes(prefix, 2), {"XDG_STATE_HOME": str(tmp_path)}
-    for contents, exit_code in [([UNSAFE_COMMAND], 4), ([commands[0], UNSAFE_COMMAND], 4), (commands, 0)]:
-        ctl.run_command(f"import {write_commands(tmp_path, contents)} --batch-size 1", exit_code, env=environment)
-    assert not list(tmp_path.glob("clustermapctl/*"))
 
 
 def test_rerun_does_not_restore_the_key_of_a_replacement(ctl, tmp_path):
@@ -361,70 +215,32 @@ def test_rerun_resumes_the_import_that_has_applied_its_first_batch(ctl, tmp_path
     assert list_values(ctl, prefix) == ["later"] * 2
 
 
-@pytest.mark.parametrize("has_other_principal", [False, True])
-def test_age_of_an_expired_fence_counts_from_its_own_batch(ctl, tmp_path, prefix, has_other_principal):
-    daemon_id = 54 + has_other_principal
-    commands = [
-        {"type": "daemon.create", "id": daemon_id, "host": "h", "rack": "r", "weight": 1},
-        {"type": "blocklist.add", "client": prefix, "instance_id": 1, "ttl_seconds": 1},
-    ]
-    options = "--batch-size 2" + f" --request-id {prefix}" * has_other_principal
-    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} {options}", 4)
+def test_fence_that_has_expired_since_its_batch_is_not_missing(ctl, tmp_path, prefix):
+    commands = [{"type": "blocklist.add", "client": prefix, "instance_id": 1, "ttl_seconds": 1}]
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 1", 4)
     wait_until(lambda: not ctl.get_json(f"blocklist list --client {prefix}")["items"], "the expiry of the fence")
-    environment = {}
-    if has_other_principal:
-        (tmp_path / "token").write_text(create_token(ctl.cluster, prefix, "admin"))
-        options, environment = f"{options} --token-file {tmp_path / 'token'}", {"XDG_STATE_HOME": str(tmp_path)}
-    else:
-        # The rerun sends the first batch again, with only this daemon.
-        ctl.run_command(f"daemon remove {daemon_id} --yes --force")
     path = write_commands(tmp_path, [*commands, *make_attributes(prefix, 1)])
-    assert ctl.get_json(f"import {path} {options}", env=environment)["resumed_count"] == 1 + has_other_principal
+    assert ctl.get_json(f"import {path}")["resumed_count"] == 1
 
 
 def run_import_with_interruption(ctl, monkeypatch, command, batch_count, is_last_batch_sent=False, interrupt=None):
-    """Calls `interrupt`, or raises KeyboardInterrupt, at the write that follows the first `batch_count` batches."""
+    """Calls `interrupt` with the body of the write after `batch_count` batches, or raises KeyboardInterrupt."""
     send_write, write_numbers = Client.send_write, itertools.count()
 
     def send_or_interrupt(*arguments, **options):
         if next(write_numbers) != batch_count:
             return send_write(*arguments, **options)
         if interrupt:
-            interrupt()
+            interrupt(arguments[3])
             return send_write(*arguments, **options)
         if is_last_batch_sent:
             send_write(*arguments, **options)
         raise KeyboardInterrupt
 
     with monkeypatch.context() as patch, contextlib.nullcontext() if interrupt else pytest.raises(KeyboardInterrupt):
-        for name in ("CLUSTERMAP_CONFIG", "XDG_STATE_HOME"):
-            patch.setenv(name, str(ctl.environment[name]))
+        patch.setenv("CLUSTERMAP_CONFIG", ctl.environment["CLUSTERMAP_CONFIG"])
         patch.setattr(Client, "send_write", send_or_interrupt)
         return bulk_import.import_file(parse_command_line(command.split()))
-
-
-def test_interrupted_import_resumes_after_a_file_that_has_all_its_applied_batches(ctl, tmp_path, prefix, monkeypatch):
-    commands = make_attributes(prefix, 4)
-    command = f"import {write_commands(tmp_path, commands)} --batch-size 2"
-    run_import_with_interruption(ctl, monkeypatch, command, 1)
-    other_commands = [*commands[:2], *make_attributes(f"{prefix}-other", 1)]
-    ctl.run_command(f"import {write_commands(tmp_path, other_commands)}")
-    assert ctl.get_json(command)["resumed_count"] == 0
-    overwrite_attributes(ctl, prefix, 2)
-    write_commands(tmp_path, commands)
-    assert ctl.get_json(command)["resumed_count"] == 2
-    assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"] * 2
-    assert ctl.get_json(command)["resumed_count"] == 0
-
-
-@pytest.mark.parametrize("common_index", [0, 1])
-def test_file_that_shares_one_batch_with_an_abandoned_import_is_applied_completely(ctl, tmp_path, prefix, common_index):
-    commands = make_attributes(prefix, 2)
-    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 1", 4)
-    ctl.cluster.apply_command(commands[1 - common_index] | {"value": "later"})
-    commands[1 - common_index]["value"] = "other"
-    assert ctl.get_json(f"import {write_commands(tmp_path, commands)} --batch-size 1")["resumed_count"] == 0
-    assert list_values(ctl, prefix) == [command["value"] for command in commands]
 
 
 @pytest.mark.parametrize("common_index", [0, 1])
@@ -465,10 +281,10 @@ def test_edit_of_an_applied_line_reverts_no_later_change(ctl, tmp_path, prefix, 
     write_commands(tmp_path, [common_command, *make_attributes(prefix, 1, "edited")])
     assert "--request-id" in ctl.run_command(f"import {path} --batch-size 1", 2).stderr
     results = ctl.get_json(f"command list --since {later_index}")["items"]
-    assert not [result for result in results if result["request_id"].startswith("import-")]
+    assert not [result for result in results if '"import"' in result["body"]]
 
 
-@pytest.mark.parametrize("choice", ["resume", "new_id", "delete_link"])
+@pytest.mark.parametrize("choice", ["resume", "new_id", "close"])
 def test_edit_of_an_applied_line_grants_a_revoked_client_only_on_request(ctl, tmp_path, prefix, choice):
     name = f"edited-{choice}"
     grant = {"type": "client.grant", "name": name, "public_keys": [PUBLIC_KEY], "pools": {}}
@@ -480,39 +296,14 @@ def test_edit_of_an_applied_line_grants_a_revoked_client_only_on_request(ctl, tm
     message = ctl.run_command(command, 2).stderr
     ctl.run_command(f"client show {name}", 7)
     assert list_values(ctl, prefix) == ["imported"]
-    import_id, link_path = re.search(r"--request-id (\S+) .* delete (\S+)", message).groups()
-    if choice == "delete_link":
-        os.remove(link_path)
+    import_id = re.search(r"--request-id (\S+)", message)[1]
+    if choice == "close":
+        ctl.run_command(f"checkpoint close {import_id}")
     else:
         command += f" --request-id {import_id if choice == 'resume' else prefix}"
     ctl.run_command(command, 11 if choice == "resume" else 0)
     ctl.run_command(f"client show {name}", 7 if choice == "resume" else 0)
     assert list_values(ctl, prefix) == ["edited"]
-
-
-def test_file_that_begins_like_a_running_import_is_applied_completely(ctl, tmp_path, prefix, monkeypatch):
-    commands = make_attributes(prefix, 2)
-
-    def run_other_import():
-        overwrite_attributes(ctl, prefix, 1)
-        ctl.run_command(f"import {write_commands(tmp_path, [commands[0], *make_attributes(f'{prefix}-other', 1)])}")
-
-    command = f"import {write_commands(tmp_path, commands)} --batch-size 1"
-    run_import_with_interruption(ctl, monkeypatch, command, 1, interrupt=run_other_import)
-    assert list_values(ctl, prefix) == ["imported"] * 2
-
-
-def test_import_resumes_after_an_edit_of_a_batch_that_was_in_flight(ctl, tmp_path, prefix, monkeypatch):
-    commands = make_attributes(prefix, 3)
-    command = f"import {write_commands(tmp_path, commands)} --batch-size 1"
-    run_import_with_interruption(ctl, monkeypatch, command, 1, is_last_batch_sent=True)
-    commands[1]["value"] = "edited"
-    write_commands(tmp_path, [*commands, UNSAFE_COMMAND])
-    ctl.run_command(command, 4)
-    overwrite_attributes(ctl, prefix, 3)
-    write_commands(tmp_path, commands)
-    ctl.run_command(command)
-    assert list_values(ctl, prefix) == ["later"] * 3
 
 
 @pytest.mark.parametrize("is_last_batch_sent", [False, True])
@@ -528,37 +319,131 @@ def test_edit_before_a_batch_that_was_in_flight_does_not_repeat_it(
     assert list_values(ctl, prefix) == (["later"] * 2 if is_last_batch_sent else ["edited", "imported"])
 
 
-@pytest.mark.parametrize("is_interrupted", [False, True])
-def test_trimmed_result_of_a_batch_that_the_file_lacks_does_not_stop_it(
-    ctl, tmp_path, prefix, monkeypatch, is_interrupted
-):
-    """The file is unrelated to the interrupted import, or the correction of the failed one."""
-    commands = make_attributes(prefix, 2)
-    monkeypatch.setitem(ctl.environment, "XDG_STATE_HOME", str(tmp_path))
-    if is_interrupted:
-        run_import_with_interruption(ctl, monkeypatch, f"import {write_commands(tmp_path, [UNSAFE_COMMAND])}", 0)
-    else:
-        ctl.run_command(f"import {write_commands(tmp_path, [commands[0], UNSAFE_COMMAND])} --batch-size 1", 4)
-    # As after trimming, the audit trail lacks the logged index.
-    (log_file,) = tmp_path.glob("clustermapctl/progress-*")
-    log_file.write_text(re.sub(r"(sent \S+) \d+", r"\1 1000000", log_file.read_text()))
-    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == (not is_interrupted)
+@pytest.mark.parametrize("edit", ["change", "insertion", "deletion", "order"])
+@pytest.mark.parametrize("is_one_batch", [False, True])
+def test_edited_and_renamed_file_repeats_no_applied_line(ctl, tmp_path, prefix, edit, is_one_batch):
+    def write_file(directory, commands):
+        return write_commands(directory, [{"type": "batch", "commands": commands}] if is_one_batch else commands)
+
+    commands = make_attributes(prefix, 5)
+    with write_file(tmp_path, commands[:3]).open("a") as file:
+        file.write(json.dumps(UNSAFE_COMMAND))
+    ctl.run_command(f"import {file.name} --batch-size 3", 4)
+    overwrite_attributes(ctl, prefix, 3)
+    edited_commands = {
+        "change": [commands[0], commands[1] | {"value": "edited"}, *commands[2:]],
+        "insertion": [commands[4], *commands[:4]],
+        "deletion": commands[1:],
+        "order": commands[::-1],
+    }[edit]
+    path = write_file(tmp_path, edited_commands).rename(tmp_path / "corrected.jsonl")
+    message = ctl.run_command(f"import {path}", 2).stderr
+    assert ctl.run_command(f"import {path} --dry-run", 2).stderr == message
+    ctl.run_command(f"import {path} {re.search(r'--request-id [^ ]+', message)[0]}")
+    assert list_values(ctl, prefix) == ["later", "edited" if edit == "change" else "later", "later", *["imported"] * 2]
 
 
-@pytest.mark.parametrize("has_other_principal", [False, True])
-def test_unrelated_import_keeps_the_id_that_release_0_4_has_stored(ctl, tmp_path, prefix, has_other_principal):
-    commands = make_attributes(prefix, 3)
-    path = write_commands(tmp_path, make_attributes(f"{prefix}-other", 1))
-    key = encode_body([load_config(ctl.cluster.client_config_file).cluster_id, str(path)])
-    (tmp_path / "clustermapctl").mkdir()
-    (tmp_path / "clustermapctl" / f"import-{hashlib.sha256(key).hexdigest()}").symlink_to(prefix)
-    batch = {"type": "batch", "commands": commands[:2]}
-    digest = hashlib.sha256(encode_body([prefix, 0, batch])).hexdigest()
-    options = {"token": create_token(ctl.cluster, prefix, "operator")} if has_other_principal else {}
-    ctl.cluster.apply_command(batch, request_id=f"import-{digest[:24]}-0", **options)
+def test_line_that_the_file_repeats_is_applied_each_time(ctl, tmp_path, prefix):
+    commands = [*make_attributes(prefix, 1), *make_attributes(prefix, 1, "other")]
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 2", 4)
+    assert ctl.get_json(f"import {write_commands(tmp_path, [*commands, commands[0]])}")["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["imported"]
+
+
+def test_unrelated_file_with_the_same_name_keeps_the_progress_of_both(ctl, tmp_path, prefix):
+    commands = make_attributes(prefix, 4)
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 2", 4)
+    path = write_commands(tmp_path, make_attributes(prefix, 4, "later"))
+    for _ in range(2):
+        assert ctl.get_json(f"import {path}")["resumed_count"] == 0
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 4
+    assert set(list_values(ctl, prefix)) == {"later"}
+
+
+@pytest.mark.parametrize("batch_count", [0, 1])
+def test_delayed_batch_is_rejected_after_the_rerun(ctl, tmp_path, prefix, monkeypatch, batch_count):
+    delayed_bodies = []
+
+    def delay_write(body):
+        delayed_bodies.append(body)
+        raise InterruptedError
+
+    command = f"import {write_commands(tmp_path, make_attributes(prefix, 2))} --batch-size 1"
+    with pytest.raises(InterruptedError):
+        run_import_with_interruption(ctl, monkeypatch, command, batch_count, interrupt=delay_write)
+    ctl.run_command(command, env={"CLUSTERMAP_TOKEN": create_token(ctl.cluster, prefix, "operator")})
     overwrite_attributes(ctl, prefix, 2)
-    environment = {"XDG_STATE_HOME": str(tmp_path)}
-    ctl.run_command(f"import {path}", env=environment)
-    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}", env=environment)["resumed_count"] == 2
+    assert ctl.cluster.resolve_command(delayed_bodies[0], prefix).json["error"]["code"] == "version_mismatch"
+    assert list_values(ctl, prefix) == ["later"] * 2
+
+
+@pytest.mark.parametrize("batch_count", [0, 1])
+def test_rerun_skips_the_batch_whose_response_was_lost(ctl, tmp_path, prefix, monkeypatch, batch_count):
+    command = f"import {write_commands(tmp_path, make_attributes(prefix, 2))} --batch-size 1"
+    run_import_with_interruption(ctl, monkeypatch, command, batch_count, is_last_batch_sent=True)
+    overwrite_attributes(ctl, prefix, 2)
+    assert ctl.get_json(command)["resumed_count"] == batch_count + 1
+    assert list_values(ctl, prefix) == ["later", "later" if batch_count else "imported"]
+
+
+def test_run_that_another_has_overtaken_repeats_nothing(ctl, tmp_path, prefix, monkeypatch):
+    command = f"import {write_commands(tmp_path, make_attributes(prefix, 3))} --batch-size 1"
+
+    def finish_import(_):
+        ctl.run_command(command)
+        overwrite_attributes(ctl, prefix, 3)
+
+    assert run_import_with_interruption(ctl, monkeypatch, command, 1, interrupt=finish_import)["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 3
+
+
+def test_concurrent_new_imports_are_both_applied(ctl, tmp_path, prefix, monkeypatch):
+    def run_other_import(_):
+        ctl.run_command(f"import {write_commands(tmp_path, make_attributes(f'{prefix}-other', 1))}")
+
+    command = f"import {write_commands(tmp_path, make_attributes(prefix, 1))}"
+    assert run_import_with_interruption(ctl, monkeypatch, command, 0, interrupt=run_other_import)["resumed_count"] == 0
+    assert list_values(ctl, prefix) == list_values(ctl, f"{prefix}-other") == ["imported"]
+
+
+def test_dry_run_skips_what_the_import_skips(ctl, tmp_path):
+    daemons = [{"type": "daemon.create", "id": number, "host": "h", "rack": "r", "weight": 1} for number in (7, 8, 9)]
+    pool = {"type": "pool.create", "name": "predicted", "pg_count": 1, "size": 1, "force": True}
+    ctl.cluster.apply_command(daemons[0])
+    ctl.run_command(f"import {write_commands(tmp_path, [pool, UNSAFE_COMMAND])} --batch-size 1", 4)
+    override = {"type": "override.set", "pool": "predicted", "pg": 0, "daemons": [9]}
+    command = f"import {write_commands(tmp_path, [pool, *daemons, override])} --batch-size 1"
+    preview = ctl.get_json(f"{command} --dry-run")
+    assert (preview["resumed_count"], preview["change_count"], preview["unverified_count"]) == (2, 3, 0)
+    assert ctl.get_json(command)["resumed_count"] == 2
+
+
+def test_dry_run_of_several_requests_rejects_only_what_the_import_rejects(ctl, tmp_path):
+    daemons = [{"type": "daemon.create", "id": 1000 + i, "host": "h", "rack": "r", "weight": 1} for i in range(1000)]
+    path = write_commands(tmp_path, [*daemons, {"type": "daemon.mark_in", "id": 2000}])
+    assert ctl.get_json(f"import {path} --dry-run", 4)["error"]["line"] == 1001
+    write_commands(tmp_path, [*daemons, {"type": "daemon.mark_in", "id": 1999}])
+    assert ctl.get_json(f"import {path} --dry-run")["unverified_count"] == 1
+    ctl.run_command(f"import {path}")
+
+
+@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_import_that_release_0_5_has_begun_is_resumed(create_cluster, tmp_path, prefix, is_finalized):
+    cluster = create_cluster(member_count=1, start=False)
+    member, ctl = cluster.members[0], Clustermapctl(cluster)
+    program, member.program = member.program, f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd"
+    cluster.start()
+    commands = make_attributes(prefix, 3)
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands[:2], UNSAFE_COMMAND])} --batch-size 2", 4)
+    overwrite_attributes(ctl, prefix, 2)
+    assert "--request-id" in ctl.run_command(f"import {write_commands(tmp_path, commands[1:])}", 2).stderr
+    member.kill()
+    member.program = program
+    cluster.start()
+    if is_finalized:
+        ctl.run_command("upgrade finalize --yes")
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 2
     assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
-    assert not list(tmp_path.glob("clustermapctl/import-*"))
+    ctl.run_command(f"import {write_commands(tmp_path, make_attributes(prefix, 3, 'next'))}")
+    assert list_values(ctl, prefix) == ["next"] * 3

@@ -11,7 +11,6 @@ from clustermapctl import undo, undo_plan, writes
 from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.subscribers import boot_daemon, connect_daemon
 from harness.tokens import create_token, hash_token
 
 
@@ -36,19 +35,6 @@ def apply_alone(ctl, command, **options):
 
 def list_flags(ctl):
     return [item | {"version": 0} for item in ctl.get_json("flag list")["items"]]
-
-
-def test_pool_without_status_reports_is_kept(create_cluster):
-    ctl = Clustermapctl(create_cluster(member_count=1))
-    member = ctl.cluster.members[0]
-    connection = connect_daemon(member, 0)
-    boot_daemon(member, connection, 0)
-    log_index = apply_alone(ctl, "pool create volumes --pg-count 8 --size 2")
-    assert "not reported empty" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
-    ctl.run_command("pool show volumes")
-    ctl.run_command(f"undo {log_index} --yes --force")
-    ctl.run_command("pool show volumes", 7)
-    connection.close()
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-#include "controller/withdrawal_check.h"
+#include "controller/copy_guard.h"
 #include "gateway/commands/command_admission.h"
 #include "gateway/commands/command_declarations.h"
 #include "module/commands/table.h"
@@ -24,6 +24,16 @@ class EvidenceTest : public ModuleTest {
     for (DaemonId id : {22, 23}) map.apply_valid_command(make_fullness_command(map.records, id), kControllerPrincipal);
   }
 
+  void replace_and_boot(DaemonId id) {
+    ++map.epoch;
+    const json replacement = make_daemon_command("replace", id, /*is_forced=*/true);
+    map.apply_valid_command(replacement);
+    ++map.epoch;
+    json boot = make_daemon_boot(id, get_boot_epoch(map.records, id));
+    boot["public_key"] = replacement["public_key"];
+    map.apply_valid_command(boot, kControllerPrincipal);
+  }
+
   // Runs an admission up to its submission or its outcome. A query without an answer is returned too.
   Admission::Effect admit_command(const json& body, uint32_t interface_version = abi::kFirstEvidenceVersion) {
     Admission admission({.is_current = true}, {});
@@ -39,8 +49,11 @@ class EvidenceTest : public ModuleTest {
     if (const auto* query = std::get_if<Admission::QueryController>(&effect)) {
       controller::PgSurveyor surveyor;
       surveyor.set_inputs(map.records, table_);
-      const auto answer = controller::check_withdrawal(
-          surveyor, query->query, {.epoch = map.epoch, .doubtful_ids = doubtful_ids, .awaited_ids = awaited_ids});
+      const auto answer = controller::check_copies(surveyor, query->query,
+                                                   {.epoch = map.epoch,
+                                                    .doubtful_ids = doubtful_ids,
+                                                    .awaited_ids = awaited_ids,
+                                                    .reported_epoch = reported_epoch});
       if (answer) return admission.handle_controller_answer(*answer);
     }
     return effect;
@@ -62,6 +75,7 @@ class EvidenceTest : public ModuleTest {
 
   std::set<DaemonId> doubtful_ids;
   std::set<DaemonId> awaited_ids;
+  EpochNumber reported_epoch = UINT64_MAX;
 
  private:
   StorageModel storage_;
@@ -83,7 +97,7 @@ TEST_F(EvidenceTest, NoGuardedCommandPassesWithoutEvidence) {
   }
 }
 
-TEST_F(EvidenceTest, WithdrawalOfACountedCopyMakesEvidenceStale) {
+TEST_F(EvidenceTest, LossOfACountedCopyMakesEvidenceStale) {
   record_reports();
   const pb::Command command = get_admitted_command(make_daemon_command("replace", 0));
   for (const json& change : {make_daemon_command("mark_down", 4, true), make_daemon_command("replace", 4, true),
@@ -99,7 +113,7 @@ TEST_F(EvidenceTest, WithdrawalOfACountedCopyMakesEvidenceStale) {
   }
 }
 
-TEST_F(EvidenceTest, WithdrawalOfACountedCopyOnAnOutDaemonMakesEvidenceStale) {
+TEST_F(EvidenceTest, LossOfACountedCopyOnAnOutDaemonMakesEvidenceStale) {
   map.apply_valid_command(R"({"type": "feature.require", "feature": "acting_sets", "force": true})"_json);
   map.apply_valid_command(make_daemon_command("mark_out", 4));
   map.apply_valid_command(R"({"type": "pg.set_acting", "pool_id": 1, "changes": "0/0=0,4,8"})"_json, kPeeringPrincipal);
@@ -189,7 +203,7 @@ TEST_F(EvidenceTest, SplitInTheSameBatchIsJudged) {
               testing::HasSubstr("fewer than min_size"));
 }
 
-TEST_F(EvidenceTest, ModuleOfTheEarlierReleasePassesNoWithdrawalAndNoUncheckedSplit) {
+TEST_F(EvidenceTest, ModuleOfTheEarlierReleasePassesNoStopAndNoUncheckedSplit) {
   const auto refusal =
       std::get<Admission::Finish>(admit_command(make_daemon_command("mark_down", 0), 2)).answer.refused();
   EXPECT_EQ(refusal.code(), "unsafe_change");
@@ -204,11 +218,65 @@ TEST_F(EvidenceTest, ModuleOfTheEarlierReleasePassesNoWithdrawalAndNoUncheckedSp
   EXPECT_TRUE(std::holds_alternative<Admission::SubmitCommand>(admit_command(split, 2)));
 }
 
-TEST_F(EvidenceTest, ControllerPassesNothingForAGatewayOfTheEarlierRelease) {
-  controller::PgSurveyor surveyor;
-  pb::ControllerQuery query;
-  query.set_reserves_daemons(true);
-  EXPECT_EQ(controller::check_withdrawal(surveyor, query, {.epoch = 1}).value().risks_size(), 1);
+TEST_F(EvidenceTest, ReleaseCountsOnlyReportsFromAMapWithTheTombstone) {
+  record_reports();
+  ++map.epoch;
+  map.apply_valid_command(make_daemon_command("remove", 1, /*is_forced=*/true));
+  const json release = make_daemon_command("release_disk", 1);
+  EXPECT_EQ(apply_json(release), "stale_evidence");
+  reported_epoch = map.epoch - 1;
+  EXPECT_TRUE(std::holds_alternative<Admission::QueryController>(admit_command(release)));
+  reported_epoch = map.epoch;
+  EXPECT_THAT(get_refusal(release), testing::HasSubstr("no status report from a map with the tombstone"));
+  send_reports();
+  const pb::Command command = get_admitted_command(release);
+  // No change of placement can make the PGs need the disk again.
+  EXPECT_EQ(apply_after_change(command, R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json), "applied");
+  EXPECT_EQ(apply_after_change(command, make_daemon_command("restore_disk", 1)), "not_found id");
+}
+
+TEST_F(EvidenceTest, EvidenceForOneDiskDoesNotReleaseItsSuccessor) {
+  record_reports();
+  replace_and_boot(0);
+  send_reports();
+  const pb::Command command = get_admitted_command(make_daemon_command("release_disk", 0));
+  EXPECT_EQ(apply_after_change(command, make_daemon_command("replace", 0, true)), "stale_evidence");
+}
+
+TEST_F(EvidenceTest, ReleaseNeedsMinSizeCompleteCopiesOfEveryPg) {
+  record_reports();
+  map.apply_valid_command(make_daemon_command("replace", 0, true));
+  map.apply_valid_command(make_daemon_command("mark_down", 4, true));
+  send_reports();
+  EXPECT_THAT(get_refusal(make_daemon_command("release_disk", 0)), testing::HasSubstr("fewer than min_size"));
+}
+
+TEST_F(EvidenceTest, ReleaseWaitsForAPoolThatOnlyRetiredDisksHaveHeld) {
+  map.apply_valid_command(R"({"type": "daemon.update", "id": 1, "device_class": "tape", "force": true})"_json);
+  map.apply_valid_command(
+      R"({"type": "pool.create", "name": "cold", "pg_count": 1, "size": 1, "device_class": "tape", "force": true})"_json);
+  record_reports();
+  map.apply_valid_command(make_daemon_command("remove", 1, true));
+  send_reports();
+  EXPECT_THAT(get_refusal(make_daemon_command("release_disk", 1)), testing::HasSubstr("PG 0 of pool cold"));
+}
+
+TEST_F(EvidenceTest, WithoutReportsANewDiskIsNoCopyUntilItsPredecessorIsReleased) {
+  replace_and_boot(0);
+  for (const char* verb : {"replace", "mark_down"})
+    EXPECT_THAT(get_refusal(make_daemon_command(verb, 4)), testing::HasSubstr("new disk of daemon 0 may be empty"));
+  expect_force_required(make_daemon_command("release_disk", 0), "id");
+  EXPECT_TRUE(std::holds_alternative<Admission::SubmitCommand>(admit_command(make_daemon_command("replace", 4))));
+}
+
+TEST_F(EvidenceTest, WithTheFeatureOnlyTheReleaseIsGuardedAsAnErasure) {
+  record_reports();
+  for (const DaemonId id : {0, 4}) map.apply_valid_command(make_daemon_command("mark_down", id, true));
+  EXPECT_NE(get_refusal(make_daemon_command("replace", 0)), "");
+  map.apply_valid_command(R"({"type": "feature.require", "feature": "tombstones", "force": true})"_json);
+  EXPECT_EQ(apply_json(make_daemon_command("replace", 0)), "applied");
+  EXPECT_NE(get_refusal(make_daemon_command("replace", 8)), "");
+  EXPECT_NE(get_refusal(make_daemon_command("release_disk", 0)), "");
 }
 
 TEST_F(EvidenceTest, MaintenanceOutlastsAnotherFlagSet) {

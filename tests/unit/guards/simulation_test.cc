@@ -5,9 +5,10 @@
 
 #include <random>
 
-#include "controller/withdrawal_check.h"
+#include "base/encoding.h"
+#include "controller/copy_guard.h"
 #include "gateway/commands/command_admission.h"
-#include "map/withdrawal.h"
+#include "map/copies.h"
 #include "replica/placement_hold.h"
 #include "unit/guards/storage_model.h"
 
@@ -134,7 +135,9 @@ class Simulation {
   void restore_daemon(DaemonId id) {
     const auto* daemon = map::find_decoded<fb::Daemon>(map_.records, map::make_daemon_key(id));
     const std::string host = daemon->host()->str();
-    if (!daemon->up()) apply_directly(make_daemon_boot(id, daemon->up_from_epoch()), kControllerPrincipal);
+    json boot = make_daemon_boot(id, daemon->up_from_epoch());
+    boot["public_key"] = encode_base64(map::to_view(daemon->public_key()));
+    if (!daemon->up()) apply_directly(boot, kControllerPrincipal);
     apply_directly(make_fullness_command(map_.records, id), kControllerPrincipal);
     apply_directly(make_daemon_command("mark_in", id));
     apply_directly({{"type", "maintenance.exit"}, {"scope", "host:" + host}});
@@ -216,11 +219,11 @@ class Simulation {
     Controller& node = controllers_[is_calm_ || draw_number(8) > 0 ? 0 : 1];
     node.version_index = std::max(node.version_index, request.version_index);
     node.surveyor.set_inputs(versions_[node.version_index], node.table);
-    controller::WithdrawalContext context{.epoch = node.version_index + 1,
-                                          .versions = history_.copy_versions(),
-                                          .are_reports_pending = now_ - node.start_time < 6s};
+    controller::CopyGuardContext context{.epoch = node.version_index + 1,
+                                         .versions = history_.copy_versions(),
+                                         .are_reports_pending = now_ - node.start_time < 6s};
     std::erase_if(context.versions, [&](const auto& version) { return version.first_epoch > context.epoch; });
-    const auto answer = controller::check_withdrawal(node.surveyor, effect.query, context);
+    const auto answer = controller::check_copies(node.surveyor, effect.query, context);
     if (answer) return dispatch_effect(request, request.admission.handle_controller_answer(*answer));
     schedule_event(250ms, [this, &request, effect]() mutable { perform_effect(request, effect); });
   }

@@ -80,7 +80,8 @@ inline std::vector<std::string_view> list_placement_changes(const RecordSet& pre
 
 inline json make_daemon_command(const std::string& verb, DaemonId id, bool is_forced = false) {
   json command{{"type", "daemon." + verb}, {"id", id}, {"force", is_forced}};
-  if (verb == "replace") command["public_key"] = make_public_key(id);
+  static uint64_t next_key_seed = 1000;
+  if (verb == "replace") command["public_key"] = make_public_key(next_key_seed++);
   return command;
 }
 

@@ -165,7 +165,7 @@ TEST_F(DaemonTest, DownReasonLastsUntilTheNextBoot) {
   for (const DaemonId marked_id : {0, 3}) map.apply_valid_command({{"type", "daemon.mark_down"}, {"id", marked_id}});
   EXPECT_THAT(get_item("/v1/daemons/0"), has_members(R"({"down_reason": "reports", "down_reporters": [8, 12]})"));
   EXPECT_EQ(get_reason(3), "marked_down");
-  map.apply_valid_command({{"type", "daemon.replace"}, {"id", 4}, {"public_key", make_public_key(4)}});
+  map.apply_valid_command({{"type", "daemon.replace"}, {"id", 4}, {"public_key", make_public_key(99)}});
   EXPECT_EQ(get_reason(4), "replaced");
   map.apply_valid_command(make_daemon_boot(0, 1), kControllerPrincipal);
   EXPECT_EQ(get_reason(0), nullptr);

@@ -1,4 +1,4 @@
-#include "controller/withdrawal_check.h"
+#include "controller/copy_guard.h"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,8 @@
 #include "controller/guarded_records.h"
 #include "controller/past_placements.h"
 #include "controller/pg_locator.h"
-#include "map/withdrawal.h"
+#include "map/copies.h"
+#include "map/tombstones.h"
 #include "module/evidence.h"
 #include "protocol/epoch_codec.h"
 
@@ -66,22 +67,22 @@ size_t count_daemons(const map::DaemonList& daemons) {
   return daemons.size() - std::ranges::count(daemons, std::optional<DaemonId>());
 }
 
-class WithdrawalCheck {
+class CopyGuard {
  public:
-  WithdrawalCheck(const PgSurveyor& surveyor, const pb::ControllerQuery& query, const WithdrawalContext& context)
+  CopyGuard(const PgSurveyor& surveyor, const pb::ControllerQuery& query, const CopyGuardContext& context)
       : surveyor_(surveyor),
         query_(query),
         context_(context),
         result_records_(make_result_records(surveyor.get_records(), query.writes())) {
-    withdrawn_ids_.insert(query.destroyed_ids().begin(), query.destroyed_ids().end());
+    selected_ids_.insert(query.destroyed_ids().begin(), query.destroyed_ids().end());
     // Stopping a daemon that is down changes nothing.
     for (const auto* ids : {&query.stopped_ids(), &query.maintained_ids()}) {
       for (const DaemonId id : *ids) {
         if (const fb::Daemon* daemon = surveyor.find_daemon(id); daemon != nullptr && daemon->up())
-          withdrawn_ids_.insert(id);
+          selected_ids_.insert(id);
       }
     }
-    for (const DaemonId id : withdrawn_ids_) filter_.add_daemon(id);
+    for (const DaemonId id : selected_ids_) filter_.add_daemon(id);
   }
 
   void check_reports() {
@@ -95,7 +96,7 @@ class WithdrawalCheck {
       for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
         const PgSurveyor::PgSummary& summary = pool.pgs[pg];
         if (pool.is_unplaced(summary) && !is_held[pg]) continue;
-        const bool is_used = is_held[pg] || uses_withdrawn_daemon(placements, pg);
+        const bool is_used = is_held[pg] || uses_selected_daemon(placements, pg);
         if (!is_used && !is_erasure() && !(needs_all_reports && summary.state == State::kUnreported)) continue;
         if (const auto epoch = find_active_epoch(pool, placements.get_placement(pg)))
           (is_used ? affected_pgs : other_pgs)[pool.record->id()].push_back({pg, *epoch});
@@ -106,10 +107,33 @@ class WithdrawalCheck {
     if (list_risks().empty()) check_reported_pgs(other_pgs, /*are_affected=*/false);
   }
 
+  // A PG that is active in a map with the tombstone has peered without the disk, and never needs it again. The verdict
+  // therefore adds nothing to the evidence.
+  void check_release() {
+    uses_reports_ = true;
+    for (const auto& [pool, result_pool, placements] : list_pools()) {
+      for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
+        if (pool.is_unplaced(pool.pgs[pg])) continue;
+        const map::Placement placement = placements.get_placement(pg);
+        const PgReport* report = surveyor_.find_report(pool.record->id(), placement);
+        if (report == nullptr || report->epoch < query_.release_epoch()) {
+          (report == nullptr ? unreported_ : outdated_).add_pg(*pool.record, pg);
+        } else if (pool.pgs[pg].state == State::kInactive) {
+          inactive_.add_pg(*pool.record, pg);
+        } else {
+          map::DaemonList daemons = placement.get_acting();
+          remove_incomplete_daemons(*report, daemons);
+          if (!try_count_copies(daemons, pool.min_size, /*adds_evidence=*/false))
+            below_min_size_.add_pg(*pool.record, pg);
+        }
+      }
+    }
+  }
+
   void check_acting_sets() {
     for (const auto& [pool, result_pool, placements] : list_pools()) {
       for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
-        if (!uses_withdrawn_daemon(placements, pg)) continue;
+        if (!uses_selected_daemon(placements, pg)) continue;
         const map::Placement placement = placements.get_placement(pg);
         // A stop takes nothing from a PG that cannot serve.
         if (!is_erasure() && count_daemons(placement.get_acting()) < pool.min_size) continue;
@@ -150,7 +174,7 @@ class WithdrawalCheck {
     }
   }
 
-  bool lacks_reports() const { return unreported_.pg_count > 0; }
+  bool lacks_reports() const { return unreported_.pg_count + outdated_.pg_count > 0; }
   bool lacks_notices() const { return !suspect_ids_.empty(); }
   bool needs_awaited_daemon() const {
     return std::ranges::any_of(suspect_ids_, [this](DaemonId id) { return context_.awaited_ids.contains(id); });
@@ -179,17 +203,20 @@ class WithdrawalCheck {
   // Of a PG whose mapping has changed since its report.
   struct PgChanges {
     map::DaemonList continuous_acting;  // The daemons that have served it all that time.
-    bool has_used_withdrawn_daemon = false;
+    bool has_used_selected_daemon = false;
   };
 
   std::vector<std::string> list_risks() const {
     std::vector<std::string> risks;
-    for (const Risk& risk : {below_min_size_, raised_min_size_, last_copy_, inactive_, unreported_}) {
+    for (const Risk& risk : {below_min_size_, raised_min_size_, last_copy_, inactive_, unreported_, outdated_}) {
       if (risk.pg_count == 0) continue;
       const std::string others = risk.pg_count == 1 ? "" : fmt::format(" and {} more", risk.pg_count - 1);
       risks.push_back(fmt::format("{}{}: {}", risk.example, others, risk.description));
     }
     for (const std::string& scope : maintenance_scopes_) risks.push_back(scope + " is in maintenance");
+    if (!risks.empty() && !replaced_ids_.empty())
+      risks.push_back(
+          fmt::format("the new disk of daemon {} may be empty until daemon.release_disk", *replaced_ids_.begin()));
     if (!suspect_ids_.empty()) {
       const size_t other_count = suspect_ids_.size() - 1;
       risks.push_back(fmt::format("daemon {}{}: up, but reported as failed or silent", *suspect_ids_.begin(),
@@ -209,14 +236,14 @@ class WithdrawalCheck {
   }
 
   bool is_erasure() const { return !query_.destroyed_ids().empty(); }
-  bool is_withdrawn(std::optional<DaemonId> id) const { return id && withdrawn_ids_.contains(*id); }
+  bool is_selected(std::optional<DaemonId> id) const { return id && selected_ids_.contains(*id); }
   bool is_erased(std::optional<DaemonId> id) const {
-    return is_withdrawn(id) && std::ranges::count(query_.destroyed_ids(), *id) > 0;
+    return is_selected(id) && std::ranges::count(query_.destroyed_ids(), *id) > 0;
   }
 
   // Only its report shows whether a PG still needs a daemon that it has left.
   bool may_have_unknown_pgs() const {
-    return std::ranges::any_of(withdrawn_ids_, [this](DaemonId id) {
+    return std::ranges::any_of(selected_ids_, [this](DaemonId id) {
       const fb::Daemon* daemon = surveyor_.find_daemon(id);
       return context_.are_reports_pending || (daemon != nullptr && !is_active(*daemon));
     });
@@ -232,13 +259,13 @@ class WithdrawalCheck {
     return std::nullopt;
   }
 
-  bool has_withdrawn_daemon(const auto& ids) const {
-    return std::ranges::any_of(ids, [this](auto id) { return is_withdrawn(id); });
+  bool has_selected_daemon(const auto& ids) const {
+    return std::ranges::any_of(ids, [this](auto id) { return is_selected(id); });
   }
   bool is_affected(const map::Placement& placement) const {
-    return has_withdrawn_daemon(placement.get_acting()) || has_withdrawn_daemon(placement.daemons);
+    return has_selected_daemon(placement.get_acting()) || has_selected_daemon(placement.daemons);
   }
-  bool uses_withdrawn_daemon(const PoolPlacements& placements, uint32_t pg) const {
+  bool uses_selected_daemon(const PoolPlacements& placements, uint32_t pg) const {
     return placements.may_use_daemon(pg, filter_) && is_affected(placements.get_placement(pg));
   }
 
@@ -253,14 +280,14 @@ class WithdrawalCheck {
     });
   }
 
-  // By pool and PG: whether a report names a withdrawn daemon as complete. That of a former primary counts too, because
+  // By pool and PG: whether a report names a selected daemon as complete. That of a former primary counts too, because
   // it may be newer than the current primary's, and another command may have counted on that copy.
   std::map<PoolId, std::vector<bool>> find_held_pgs() const {
     std::map<PoolId, std::vector<bool>> held_pgs;
     for (const auto& [id, pool] : surveyor_.get_pools()) held_pgs[id].resize(pool.pgs.size());
     for (const auto& [sender_id, daemon_report] : surveyor_.get_table().get_reports()) {
       for (const auto& [pg, report] : daemon_report->pgs) {
-        if (!filter_.may_contain_any(report.complete_ids) || !has_withdrawn_daemon(report.complete_ids)) continue;
+        if (!filter_.may_contain_any(report.complete_ids) || !has_selected_daemon(report.complete_ids)) continue;
         const auto pool = held_pgs.find(pg.first);
         if (pool != held_pgs.end() && pg.second < pool->second.size()) pool->second[pg.second] = true;
       }
@@ -272,7 +299,12 @@ class WithdrawalCheck {
     const auto [entry, is_new] = holders_.try_emplace(id);
     if (!is_new) return entry->second;
     const auto* daemon = map::find_decoded<fb::Daemon>(result_, map::make_daemon_key(id));
-    if (daemon == nullptr || !daemon->up() || is_withdrawn(id)) return entry->second;
+    if (daemon == nullptr || !daemon->up() || is_selected(id)) return entry->second;
+    // Only a report, or the release of its predecessor, shows that a new disk is no longer empty.
+    if (!surveyor_.expects_reports() && result_.find_record(map::make_tombstone_key(id))) {
+      replaced_ids_.insert(id);
+      return entry->second;
+    }
     std::string scope = map::find_maintenance_scope(result_, *daemon, !query_.maintained_ids().empty());
     const bool is_suspect =
         surveyor_.is_mark_down_due(id) || ((uses_reports_ || is_erasure()) && context_.doubtful_ids.contains(id));
@@ -280,10 +312,11 @@ class WithdrawalCheck {
   }
 
   // Returns whether `required_count` of `daemons` remain, and adds that many to the evidence.
-  bool try_count_copies(const map::DaemonList& daemons, uint32_t required_count) {
+  bool try_count_copies(const map::DaemonList& daemons, uint32_t required_count, bool adds_evidence = true) {
     for (const auto& id : daemons) {
       if (!id || !get_holder(*id).is_available) continue;
-      evidence_.add_claim(get_holder(*id).is_active ? ClaimKind::kActiveCopy : ClaimKind::kCopy, *id);
+      if (adds_evidence)
+        evidence_.add_claim(get_holder(*id).is_active ? ClaimKind::kActiveCopy : ClaimKind::kCopy, *id);
       if (--required_count == 0) return true;
     }
     for (const auto& id : daemons) {
@@ -302,12 +335,12 @@ class WithdrawalCheck {
       if (past.get_acting() == current.get_acting() && past.daemons == current.daemons) return;
       PgChanges& entry = changes.try_emplace({pool_id, past.pg}, PgChanges{current.get_acting()}).first->second;
       intersect_acting_sets(*surveyor_.get_pools().at(pool_id).record, entry.continuous_acting, past.get_acting());
-      entry.has_used_withdrawn_daemon |= is_affected(past);
+      entry.has_used_selected_daemon |= is_affected(past);
     });
     return changes;
   }
 
-  // Unless `are_affected`, checks only the PGs that have been on a withdrawn daemon since their report.
+  // Unless `are_affected`, checks only the PGs that have been on a selected daemon since their report.
   void check_reported_pgs(const PgLists& pgs, bool are_affected) {
     const auto changes = find_pg_changes(pgs);
     for (const auto& [pool, result_pool, placements] : list_pools()) {
@@ -316,7 +349,7 @@ class WithdrawalCheck {
       for (const PgSinceEpoch& entry : entries->second) {
         const auto change = changes.find({result_pool.id(), entry.pg});
         const bool has_changed = change != changes.end();
-        if (!are_affected && !(has_changed && change->second.has_used_withdrawn_daemon)) continue;
+        if (!are_affected && !(has_changed && change->second.has_used_selected_daemon)) continue;
         check_reported_pg(*pool.record, result_pool, placements.get_placement(entry.pg),
                           has_changed ? &change->second : nullptr);
       }
@@ -329,21 +362,25 @@ class WithdrawalCheck {
     check_pg(pool, result_pool, placement.pg, [&](map::DaemonList& daemons) {
       if (changes != nullptr || pool.erasure_k() > 0)
         intersect_acting_sets(pool, daemons, changes != nullptr ? changes->continuous_acting : placement.get_acting());
-      for (auto& id : daemons) {
-        if (!surveyor_.is_complete(report, id)) id.reset();
-      }
+      remove_incomplete_daemons(report, daemons);
     });
   }
 
-  // `remove_incomplete_daemons` gets the daemons that serve the PG after the request.
+  void remove_incomplete_daemons(const PgReport& report, map::DaemonList& daemons) const {
+    for (auto& id : daemons) {
+      if (!surveyor_.is_complete(report, id)) id.reset();
+    }
+  }
+
+  // `filter_daemons` gets the daemons that serve the PG after the request.
   void check_pg(const fb::Pool& pool, const fb::Pool& result_pool, uint32_t parent_pg,
-                const std::function<void(map::DaemonList&)>& remove_incomplete_daemons) {
+                const std::function<void(map::DaemonList&)>& filter_daemons) {
     evidence_.add_claim(ClaimKind::kMinSize, abi::pack_pair(pool.id(), result_pool.min_size()));
     // The request may also split the PG.
     for (uint32_t pg = parent_pg; pg < result_pool.pg_count(); pg += std::bit_floor(pool.pg_count())) {
       if (map::compute_ancestor_pg(pg, pool.pg_count()) != parent_pg) continue;
       map::DaemonList daemons = list_result_acting(result_pool, pg);
-      remove_incomplete_daemons(daemons);
+      filter_daemons(daemons);
       if (!try_count_copies(daemons, result_pool.min_size())) below_min_size_.add_pg(pool, pg);
     }
   }
@@ -355,11 +392,11 @@ class WithdrawalCheck {
 
   const PgSurveyor& surveyor_;
   const pb::ControllerQuery& query_;
-  const WithdrawalContext& context_;
+  const CopyGuardContext& context_;
   const RecordSet result_records_;
   const GuardedRecords result_{result_records_};
   PgLocator locator_{result_};
-  std::set<DaemonId> withdrawn_ids_;
+  std::set<DaemonId> selected_ids_;
   DaemonFilter filter_;
   absl::flat_hash_map<DaemonId, Holder> holders_;
   abi::Claims evidence_;
@@ -367,6 +404,8 @@ class WithdrawalCheck {
   // Of the daemons that a PG with too few copies could not count.
   std::set<std::string> maintenance_scopes_;
   std::set<DaemonId> suspect_ids_;
+  std::set<DaemonId> replaced_ids_;
+  Risk outdated_{"no status report from a map with the tombstone"};
   Risk unreported_{"no current status report"};
   Risk inactive_{"not active"};
   Risk below_min_size_{"fewer than min_size complete copies on the other daemons"};
@@ -376,32 +415,30 @@ class WithdrawalCheck {
 
 }  // namespace
 
-std::optional<pb::ControllerAnswer> check_withdrawal(PgSurveyor& surveyor, const pb::ControllerQuery& query,
-                                                     const WithdrawalContext& context) {
+std::optional<pb::ControllerAnswer> check_copies(PgSurveyor& surveyor, const pb::ControllerQuery& query,
+                                                 const CopyGuardContext& context) {
   pb::ControllerAnswer answer;
   answer.set_query_id(query.query_id());
-  if (query.reserves_daemons()) {
-    answer.add_risks("a member of release 0.2 cannot guard this command; run `clustermapctl upgrade finalize` first");
-    return answer;
-  }
-  const bool expects_reports = surveyor.has_reports() || surveyor.has_recorded_reports();
+  const bool expects_reports = surveyor.expects_reports();
   const bool uses_reports = expects_reports || !query.needs_evidence() || !query.maintained_ids().empty();
   if (!surveyor.try_update_pgs()) {
     answer.add_risks(fmt::format("the pools have more than {} PGs", kMaxSurveyedPgCount));
     return answer;
   }
-  WithdrawalCheck check(surveyor, query, context);
+  CopyGuard check(surveyor, query, context);
   if (query.stopped_ids_size() + query.destroyed_ids_size() + query.maintained_ids_size() > 0) {
     uses_reports ? check.check_reports() : check.check_acting_sets();
     if (!uses_reports && !query.destroyed_ids().empty()) check.check_last_copies();
   }
+  if (query.release_epoch() != 0) check.check_release();
   check.check_raised_min_sizes();
   check.write_answer(answer);
   if (!query.needs_evidence()) return answer;
   // A command that passed without reports is valid until the map records one, and must not follow this one.
   if (answer.risks().empty() && surveyor.has_reports() && !surveyor.has_recorded_reports()) return std::nullopt;
   if (check.needs_awaited_daemon()) return std::nullopt;
-  if (context.has_skipped_epochs && check.lacks_reports() && expects_reports) return std::nullopt;
+  const bool are_reports_due = !context.has_skipped_epochs && query.release_epoch() <= context.reported_epoch;
+  if (!are_reports_due && check.lacks_reports() && expects_reports) return std::nullopt;
   if (context.are_reports_pending && ((check.lacks_reports() && expects_reports) || check.lacks_notices()))
     return std::nullopt;
   return answer;

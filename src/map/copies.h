@@ -6,7 +6,7 @@
 #include "map/keys.h"
 #include "map/record_codec.h"
 
-// What the module and the controller must agree on when they judge the withdrawal of a daemon's copies.
+// What the module and the controller must agree on when they judge which copies a daemon may hold.
 namespace clustermap::map {
 
 // False for a disk that has not booted or never been used since its creation or replacement.

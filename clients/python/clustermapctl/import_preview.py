@@ -1,0 +1,83 @@
+"""The dry run of an import. The service previews one request, so the batches are merged into as few as it takes."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from clustermap import RejectedError
+from clustermapctl import output
+from clustermapctl.command_files import Entry, locate_errors
+from clustermapctl.import_batches import MAX_BATCH_TEXT_LENGTH, Batch, build_command
+from clustermapctl.operation import Invocation
+from clustermapctl.record_names import LISTED_KINDS, format_record_name
+from clustermapctl.values import MAX_BATCH_SIZE
+
+
+def _iterate_commands(batches: list[Batch]) -> Iterator[Entry]:
+    """Yields each command of a batch in the file as an entry of its own."""
+    for entry in (entry for batch in batches for entry in batch.entries):
+        commands = entry.command.get("commands")
+        if entry.command["type"] != "batch" or not commands or entry.command.keys() - {"type", "commands", "force"}:
+            yield entry
+            continue
+        force = {name: entry.command[name] for name in entry.command.keys() & {"force"}}
+        for command in commands:
+            yield Entry(entry.line_number, entry.text_length // len(commands), force | command)
+
+
+def _merge_batches(batches: list[Batch]) -> list[list[Entry]]:
+    requests: list[list[Entry]] = []
+    text_length = 0
+    for entry in _iterate_commands(batches):
+        length = MAX_BATCH_TEXT_LENGTH + 1 if entry.command["type"] == "batch" else entry.text_length
+        text_length += length
+        if not requests or len(requests[-1]) == MAX_BATCH_SIZE or text_length > MAX_BATCH_TEXT_LENGTH:
+            requests.append([])
+            text_length = length
+        requests[-1].append(entry)
+    return requests
+
+
+def _list_record_names(command: Any, includes_location: bool) -> set[str]:
+    """Returns the names of the records, hosts and racks that the valid `command` writes or refers to."""
+    kind = command["type"].partition(".")[0]
+    names = {format_record_name(kind, command)} if kind in LISTED_KINDS else set()
+    names |= {f"daemon {daemon_id}" for daemon_id in command.get("daemons", ())}
+    names |= {f"pool {name}" for name in [command.get("pool"), command.get("new_name"), *command.get("pools", ())]}
+    names |= {f"client {command.get('client')}", command.get("scope", "").replace(":", " ", 1)}
+    names |= {f"{field} {command[field]}" for field in ("host", "rack") if includes_location and field in command}
+    return names - {"", "cluster", "pool None", "client None"}
+
+
+def _may_depend_on(error: RejectedError, entries: list[Entry], earlier_entries: list[Entry]) -> bool:
+    """Whether `earlier_entries`, which the preview of `entries` lacks, may prevent its `error`."""
+    if error.code == "unsafe_change" or error.command_index is None or entries[0].command["type"] == "batch":
+        return bool(earlier_entries)
+    names = _list_record_names(entries[error.command_index].command, error.code != "already_exists")
+    return any(names & _list_record_names(entry.command, True) for entry in earlier_entries)
+
+
+def preview_import(invocation: Invocation, batches: list[Batch]) -> Any:
+    client, options = invocation.client, invocation.options
+    previews: list[Any] = []
+    earlier_entries: list[Entry] = []
+    unverified_count = 0
+    for entries in _merge_batches(batches):
+        with locate_errors(options.file, entries, applied_count=0):
+            try:
+                previews.append(client.preview_command(build_command(entries, options.force)))
+            except RejectedError as error:
+                if not _may_depend_on(error, entries, earlier_entries):
+                    raise
+                unverified_count += len(entries)
+                output.print_diagnostic(
+                    f"warning: lines {entries[0].line_number} to {entries[-1].line_number} are valid, but their effect "
+                    "depends on earlier lines that do not fit into the same dry run"
+                )
+        earlier_entries += entries
+    return (previews[0] if previews else {"status": "dry_run", "epoch": client.get_status()["epoch"]}) | {
+        "changes": [change for preview in previews for change in preview["changes"]],
+        "change_count": sum(preview["change_count"] for preview in previews),
+        "moved_pg_count": sum(preview["moved_pg_count"] for preview in previews),
+        "moved_pg_count_is_estimate": len(previews) > 1 or any(item["moved_pg_count_is_estimate"] for item in previews),
+        "unverified_count": unverified_count,
+    }

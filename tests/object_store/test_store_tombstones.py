@@ -1,0 +1,71 @@
+"""Peering waits for the disk of a replaced or removed daemon until an operator gives it up."""
+
+import shutil
+
+import pytest
+
+from harness import wait_until
+from harness.clustermapctl import Clustermapctl
+from object_store.store import POOL_NAME, SETTINGS, Store
+
+NAME = "object0"
+
+
+@pytest.fixture
+def store(create_cluster):
+    """The pool has one PG, on the daemons 0, 2 and 4. Only the test marks daemons down."""
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"])
+        store.apply_command("feature.require", feature="tombstones")
+        store.apply_command("override.set", pool=POOL_NAME, pg=0, daemons=[0, 2, 4])
+        store.wait_until_clean()
+        yield store
+
+
+def stop_daemon(store, daemon_id):
+    store.daemons[daemon_id].kill()
+    store.apply_command("daemon.mark_down", id=daemon_id, force=True)
+
+
+@pytest.mark.parametrize("verb", ["remove", "replace"])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_pg_waits_for_the_retired_disk_with_its_last_write(store, verb, is_lost):
+    ctl, daemon = Clustermapctl(store.cluster), store.daemons[2]
+    old_value, directory = store.client.read_object(NAME), daemon.directory
+    stop_daemon(store, 0)
+    value = store.client.write_object(NAME)
+    stop_daemon(store, 2)
+    stop_daemon(store, 4)
+    store.apply_command("daemon.mark_lost", id=4, force=True)
+    if verb == "remove":
+        ctl.run_command("daemon remove 2 --force --yes")
+    else:
+        daemon.replace_disk()
+        store.start_daemons([daemon])
+    store.start_daemons([store.daemons[0]])
+    store.wait_for_blocked_pg("it needs one of the daemons [2,4]")
+    assert "PG 0 of pool objects" in ctl.run_command("daemon release-disk 2 --yes", 3).stderr
+    if is_lost:
+        ctl.run_command("daemon mark-lost 2 --force --yes")
+    else:
+        if verb == "replace":
+            stop_daemon(store, 2)
+        ctl.run_command("daemon restore-disk 2")
+        daemon.directory, daemon.key_file = directory, None
+        store.start_daemons([daemon])
+    assert store.client.read_object(NAME) == (old_value if is_lost else value)
+
+
+def test_disk_is_released_once_its_pg_has_peered_without_it(store):
+    ctl, daemon = Clustermapctl(store.cluster), store.daemons[0]
+    value, directory = store.client.write_object(NAME), daemon.directory
+    stop_daemon(store, 0)
+    daemon.replace_disk()
+    wait_until(lambda: "disks_unreleased" in str(store.get_json("/v1/health")["warnings"]), "the health warning")
+    assert "host0" in ctl.run_command("tombstone list").stdout
+    store.start_daemons()
+    store.wait_until_clean()
+    ctl.run_command("daemon release-disk --host host0 --yes")
+    shutil.rmtree(directory)
+    assert ctl.get_json("tombstone list")["items"] == []
+    assert store.client.read_object(NAME) == value
