@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/encoding.h"
 #include "certificates.h"
@@ -12,6 +13,7 @@ namespace clustermap::server {
 namespace {
 
 constexpr std::chrono::seconds kConnectTimeout{2};
+constexpr int kMaxRetryCount = 10;
 
 pb::ReplicaEvent send_local_request(const NodeConfig& config, const pb::ReplicaRequest& request) {
   net::EventLoop loop;
@@ -35,14 +37,23 @@ pb::ReplicaEvent send_local_request(const NodeConfig& config, const pb::ReplicaR
   return reply;
 }
 
-pb::CommandResult apply_command(const NodeConfig& config, pb::Command command) {
+pb::SubmitAnswer submit_command(const NodeConfig& config, pb::Command command) {
   command.set_principal(std::string(kLocalPrincipal));
   command.set_request_id(generate_random_hex(16));
   pb::ReplicaRequest request;
   *request.mutable_submit()->add_commands() = std::move(command);
   const pb::ReplicaEvent reply = send_local_request(config, request);
   if (reply.has_error()) throw std::runtime_error(reply.error().message());
-  const pb::SubmitAnswer& answer = reply.submit_reply().answers().at(0);
+  return reply.submit_reply().answers().at(0);
+}
+
+// Repeats `command` after a retryable rejection, such as that during a finalization.
+pb::CommandResult apply_command(const NodeConfig& config, const pb::Command& command) {
+  pb::SubmitAnswer answer = submit_command(config, command);
+  for (int count = 0; answer.result().error().retryable() && count < kMaxRetryCount; ++count) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    answer = submit_command(config, command);
+  }
   if (answer.has_refused()) throw std::runtime_error("refused: " + answer.refused().message());
   if (answer.has_unknown()) throw std::runtime_error("unknown outcome: " + answer.unknown().message());
   if (answer.result().has_error()) throw std::runtime_error("rejected: " + answer.result().error().message());
@@ -54,7 +65,7 @@ void rebuild_derived_records(const NodeConfig& config) try {
   pb::Command command;
   command.set_kind(pb::Command::REPAIR);
   command.set_description(R"({"type":"repair.rebuild"})");
-  if (apply_command(config, std::move(command)).kind() == pb::Command::REPAIR)
+  if (apply_command(config, command).kind() == pb::Command::REPAIR)
     throw std::runtime_error("an upgrade is in progress");
 } catch (const std::runtime_error& error) {
   fmt::print(stderr,
@@ -73,7 +84,7 @@ std::string create_admin_token(const NodeConfig& config, const std::string& name
                             {"token_sha256", encode_hex(to_view(compute_sha256({token})))}};
   pb::Command command;
   command.set_body(body.dump());
-  apply_command(config, std::move(command));
+  apply_command(config, command);
   return token;
 }
 
@@ -100,7 +111,7 @@ EpochNumber repair_records(const NodeConfig& config, const std::vector<std::stri
   command.set_kind(pb::Command::REPAIR);
   command.set_body(write_set.SerializeAsString());
   command.set_description(description.dump());
-  const EpochNumber epoch = apply_command(config, std::move(command)).epoch();
+  const EpochNumber epoch = apply_command(config, command).epoch();
   rebuild_derived_records(config);
   return epoch;
 }

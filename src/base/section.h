@@ -37,8 +37,7 @@ inline constexpr std::string_view kModuleCodeKey = "s/module/code";
 inline constexpr std::string_view kModuleHashKey = "s/module/hash";
 // The WebAssembly of the module that the latest finalization replaced, until a rollback.
 inline constexpr std::string_view kPreviousCodeKey = "s/module/previous";
-// The index, in decimal, of the command that replaced a module without the checkpoints of `import`, or of the last
-// later batch of `import` that had no checkpoint.
+// Only in a map that release 0.4 or earlier has run: a command index, in decimal, after which it has written nothing.
 inline constexpr std::string_view kCheckpointStartKey = "s/module/checkpoint_start";
 // A pb::MapBudget.
 inline constexpr std::string_view kMapBudgetKey = "s/module/budget";

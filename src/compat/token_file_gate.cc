@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/error_code.h"
-#include "protocol/command_patterns.h"
+#include "compat/command_traits.h"
 
 namespace clustermap::compat {
 namespace {

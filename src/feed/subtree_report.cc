@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "feed/release.h"
 #include "map/keys.h"
+#include "protocol/release.h"
 
 namespace clustermap::feed {
 namespace {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "gateway/commands/retired_module_replacer.h"
 #include "gateway/services.h"
 
 namespace clustermap::gateway {
@@ -16,6 +17,7 @@ int run_gateway(const NodeConfig& config, std::string_view offered_wasm) {
   net::EventLoop loop;
   net::Timer drain_timer(loop);
   Services services(loop, config, offered_wasm);
+  RetiredModuleReplacer retired_module_replacer(services);
   // A write that is still in progress gets its answer, so a planned restart leaves no outcome unknown.
   loop.handle_signal(SIGTERM, [&] {
     services.server.start_draining();

@@ -5,12 +5,12 @@
 
 // The interface between the module and its host. A fresh instance handles exactly one call of module_invoke.
 // Static constructors run beforehand, see no records and are not charged to that call.
-// A later host must keep running every released module, so a released version never changes, fuel charges included.
+// The next release runs this one's module until its finalization, so a released version never changes, fuel included.
 // sandbox/host_interface.h has the charges of each version.
 namespace clustermap::abi {
 
 // Every import names this module. A host refuses a module that names a version that it does not provide.
-inline constexpr char kImportModule[] = "host_v3";
+inline constexpr char kImportModule[] = "host_v4";
 
 // A module declares the format of its records by exporting a function whose name is this prefix and a number. One
 // without that export has kFirstRecordFormat and never receives Operation::kMigrate.
@@ -66,6 +66,23 @@ enum class Channel : uint32_t {
   kRecordKey,          // The record that a step is visiting, which a fault then names. A write replaces it.
   // Under kAdmit and kPreview: what a command needs evidence for, in the format of module/evidence.h.
   kPreconditions,
+  kTraits,  // Under kAdmit, from host_v4 on: one CommandTraits.
+};
+
+// What the native roles must know about a valid request, whose body only the module parses. pb::CommandTraits has the
+// meaning of each field. The layout belongs to the host interface.
+struct CommandTraits {
+  bool needs_exact_epoch = false;
+  bool sets_token_lifetime = false;
+  bool may_vacate_scope = false;
+
+  // A batch has the traits of each of its commands.
+  CommandTraits& operator|=(const CommandTraits& other) {
+    needs_exact_epoch |= other.needs_exact_epoch;
+    sets_token_lifetime |= other.sets_token_lifetime;
+    may_vacate_scope |= other.may_vacate_scope;
+    return *this;
+  }
 };
 
 // Why an invocation trapped.
@@ -84,10 +101,10 @@ enum class FaultKind : uint32_t {
   kInvalidHostCall,
 };
 
-// The input is this header, then the principal, the credential, the body and, from host_v3 on, the evidence.
+// The input is this header, then the principal, the credential, the body and the evidence.
 struct InputHeader {
   uint64_t command_index;
-  uint64_t epoch;  // The earliest epoch that can hold the writes; exact for the controller's commands.
+  uint64_t epoch;  // The earliest epoch that can hold the writes; exact with CommandTraits::needs_exact_epoch.
   int64_t timestamp_ms;
   Operation operation;
   uint32_t principal_size;
@@ -121,7 +138,7 @@ inline constexpr uint64_t kMaxFuel = 2'000'000'000;
 }  // namespace clustermap::abi
 
 #ifdef __wasm__
-#define CLUSTERMAP_IMPORT(name) __attribute__((import_module("host_v3"), import_name(name)))
+#define CLUSTERMAP_IMPORT(name) __attribute__((import_module("host_v4"), import_name(name)))
 #define CLUSTERMAP_EXPORT(name) __attribute__((export_name(name)))
 #else
 #define CLUSTERMAP_IMPORT(name)

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/section.h"
 #include "module/commands/removal_marks.h"
 #include "module/dependent_records.h"
 #include "module/errors.h"
@@ -159,6 +160,26 @@ Status prune_fence_scope(Step& step, std::string_view key) {
   return {};
 }
 
+// From this record format on, every agent that an enroller may have added needs session proofs.
+constexpr uint32_t kAgentRestrictionFormat = 5;
+
+// Up to release 0.4, an agent's record did not show whether an enroller had added it, and release 0.5 kept such
+// records.
+bool may_have_unrestricted_enrolled_agents(const Step& step) {
+  return step.formats.source_format < kAgentRestrictionFormat &&
+         step.formats.target_format >= kAgentRestrictionFormat &&
+         (step.formats.source_format < kFenceScopeFormat || step.transaction.find_record(kCheckpointStartKey));
+}
+
+Status require_session_proofs(Step& step, std::string_view key) {
+  const auto* record = map::find_decoded<fb::Agent>(step.transaction, key);
+  if (record == nullptr || record->needs_session_proofs()) return {};
+  fb::AgentT agent = map::unpack_record(*record);
+  agent.needs_session_proofs = true;
+  step.transaction.send_write(key, map::encode_record(agent));
+  return {};
+}
+
 // The first byte of a key selects its section.
 constexpr Pass kPasses[] = {
     // A preparation runs these kPreparedPassCount passes. Their records are most of the map, and add to no total.
@@ -177,6 +198,9 @@ constexpr Pass kPasses[] = {
     {.prefix = kAddedIndexPrefix, .migrate_key = prune_index_entry, .is_needed = has_stale_index_entries},
     {.prefix = kIndexPrefix, .migrate_key = prune_index_entry, .is_needed = has_stale_index_entries},
     {map::kFlagPrefix, prune_flag},
+    {.prefix = map::kAgentPrefix,
+     .migrate_key = require_session_proofs,
+     .is_needed = may_have_unrestricted_enrolled_agents},
     {map::kTokenPrefix, register_token_owner},
     {map::kFenceOwnerPrefix, prune_fence_scope<map::kFenceOwnerPrefix>},
     {kFencePoolsPrefix, prune_fence_scope<kFencePoolsPrefix>},

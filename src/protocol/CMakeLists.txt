@@ -16,5 +16,6 @@ foreach(schema IN LISTS schemas)
     DEPENDS ${schema} reorder_oneof_allocation.sed)
   list(APPEND generated_sources ${outputs})
 endforeach()
+set_source_files_properties(release.cc PROPERTIES COMPILE_DEFINITIONS CLUSTERMAP_VERSION="${PROJECT_VERSION}")
 add_clustermap_library(protocol USES records LINKS protobuf::libprotobuf-lite PkgConfig::zstd fmt::fmt
                        SOURCES ${generated_sources})

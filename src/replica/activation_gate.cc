@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/encoding.h"
-#include "protocol/command_patterns.h"
 #include "protocol/rebuild_command.h"
 
 namespace clustermap::replica {
@@ -94,8 +93,8 @@ void ActivationGate::drop_redundant_module(pb::Command& command) const {
 }
 
 void ActivationGate::convert_rebuild_request(pb::Command& command) const {
-  // A preparation would not see the writes. A member that offers another module may run a release that has no rebuild,
-  // or interpret the active module, and then all commands would wait for up to a minute.
+  // A preparation would not see the writes. A member that offers another module may interpret the active module,
+  // and then all commands would wait for up to a minute.
   if (!is_rebuild_request(command) || is_closed() || !held_module_hash_.empty() || is_other_module_offered()) return;
   command.set_kind(pb::Command::CONTINUE_MIGRATION);
   command.set_body(std::string(kRebuildBody));
@@ -122,21 +121,6 @@ std::optional<pb::Command> ActivationGate::make_continuation() {
   command.set_principal(std::string(kLocalPrincipal));
   command.set_description(R"({"type":"upgrade.migrate"})");
   return command;
-}
-
-void ActivationGate::mark_command(pb::Command& command) const {
-  preparer_.mark_command(command);
-  if (command.kind() == pb::Command::MAP && command.request_id().starts_with("import-")) {
-    command.set_lacks_checkpoint(!is_other_module_offered() && !has_checkpoint(command.body()));
-  }
-  if (command.kind() == pb::Command::MAP || command.kind() == pb::Command::CANCEL) return;
-  command.set_requires_admin_token(!command.credential().empty() && can_require_admin_token());
-}
-
-bool ActivationGate::can_require_admin_token() const {
-  // Every member has offered the active module, so none that is unreachable runs a release before it.
-  return context_.sequencer.get_active_module() == context_.members.get_status(context_.member_id).offered_module() ||
-         is_one_module_offered();
 }
 
 void ActivationGate::track_command(const pb::Command& command, CommandIndex index) {

@@ -28,9 +28,7 @@ class ActivationGate {
   std::optional<pb::Command> make_continuation();
 
   // Call for each command that this leader proposes.
-  void mark_command(pb::Command& command) const;
-  // False while a member may run a release whose workers do not check a cluster operation's token.
-  bool can_require_admin_token() const;
+  void mark_command(pb::Command& command) const { preparer_.mark_command(command); }
   // Call for each command that enters the log.
   void track_command(const pb::Command& command, CommandIndex index);
   void handle_installation(const Installation& installation);

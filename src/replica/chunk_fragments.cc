@@ -8,7 +8,6 @@
 namespace clustermap::replica {
 
 void ChunkSplitter::split_chunk(const pb::TransferRequest& request, pb::TransferChunk& chunk) {
-  // Release 0.4 sets no limit, and knows no fragments.
   if (request.max_chunk_bytes() == 0 || chunk.ByteSizeLong() / 2 <= request.max_chunk_bytes()) return;
   chunk_id_ = request.request_number();
   compressed_chunk_ = compress_bytes(chunk.SerializeAsString());

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "protocol/command_patterns.h"
-
 namespace clustermap::replica {
 namespace {
 
@@ -39,25 +37,6 @@ size_t get_max_pending_bytes(const pb::ReplicaRequest::Submit& submit) {
 // Also true if the leader has declined the attempt.
 bool is_refusal(const pb::ForwardReply& reply) {
   return std::ranges::all_of(reply.reply().answers(), &pb::SubmitAnswer::has_refused);
-}
-
-// A leader of release 0.4 would ignore `order_condition`, and may apply `daemon.mark_lost` after its `lost_epoch`.
-bool needs_other_leader(const Context& context, const pb::ReplicaRequest::Submit& submit, MemberId leader_id) {
-  const std::string& leader_module = context.members.get_status(leader_id).offered_module();
-  if (leader_module == context.members.get_status(context.member_id).offered_module()) return false;
-  const bool is_upgrade_pending = !leader_module.empty() && leader_module == context.sequencer.get_active_module();
-  return std::ranges::any_of(submit.commands(), [&](const pb::Command& command) {
-    return command.has_order_condition() ||
-           (is_upgrade_pending && command.kind() == pb::Command::MAP && may_mark_daemon_lost(command.body()));
-  });
-}
-
-// Otherwise a transfer to this member would depose the leader and then fail.
-bool reaches_voting_majority(const Context& context) {
-  return paxos::has_majority(context.core.get_configuration(), [&](MemberId voter_id) {
-    const std::string& state = context.members.get_status(voter_id).state();
-    return context.is_reachable(voter_id) && (state == "leader" || state == "follower");
-  });
 }
 
 }  // namespace
@@ -119,11 +98,7 @@ void Forwarder::send_submissions(MemberId leader_id, Duration last_leader_time) 
     if (const auto error = find_reason_to_fail(submission, leader_id, last_leader_time)) {
       fail_submission(position, *error);
     } else if (leader_id != 0 && is_due && (!submission.is_in_flight || is_repeatable(forward))) {
-      if (needs_other_leader(context_, forward.submit(), leader_id)) {
-        request_leadership(position->second);
-      } else {
-        send_attempt(position, leader_id);
-      }
+      send_attempt(position, leader_id);
     }
   }
   last_visited_attempt_ = last_attempt_;
@@ -163,29 +138,6 @@ void Forwarder::send_attempt(Submissions::iterator position, MemberId leader_id)
   forward.set_attempt(last_attempt_);
   forward.set_waited_ms(static_cast<uint32_t>((context_.now - submission.start_time) / milliseconds(1)));
   sender_(leader_id, submission.message);
-}
-
-void Forwarder::request_leadership(Submission& submission) {
-  if (!reaches_voting_majority(context_)) {
-    submission.decline_reason =
-        make_error(ErrorCode::kUnavailable,
-                   fmt::format("the leader runs another release, and member {} reaches no majority to take over; send "
-                               "the command to another upgraded member",
-                               context_.member_id));
-    return;
-  }
-  submission.decline_reason = make_error(
-      ErrorCode::kUnavailable,
-      fmt::format("the leader runs another release, and has not transferred to member {} yet", context_.member_id));
-  if (context_.now < next_leadership_request_time_) return;
-  next_leadership_request_time_ = context_.now + kUnansweredRetryInterval;
-  pb::ReplicaRequest::Submit submit;
-  pb::Command& command = *submit.add_commands();
-  command.set_kind(pb::Command::TRANSFER_LEADER);
-  command.set_principal(std::string(kLocalPrincipal));
-  command.set_member_id(context_.member_id);
-  command.set_description(fmt::format(R"({{"type":"leader.transfer","member_id":{}}})", context_.member_id));
-  add_submission(std::move(submit), [](const pb::ReplicaEvent::SubmitReply&) {});
 }
 
 void Forwarder::deliver_replies() {

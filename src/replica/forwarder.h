@@ -53,8 +53,6 @@ class Forwarder {
   bool has_open_attempt(const Submission& submission, size_t index) const;
   void record_refusals(const pb::ForwardReply& reply);
   void send_attempt(Submissions::iterator position, MemberId leader_id);
-  // Declines `submission` for now, and asks the leader to transfer its leadership to this member.
-  void request_leadership(Submission& submission);
   void fail_submission(Submissions::iterator position, const pb::CommandError& error);
   void finish_submission(Submissions::iterator position, pb::ReplicaEvent::SubmitReply reply);
 
@@ -68,7 +66,6 @@ class Forwarder {
   uint64_t last_attempt_ = 0;
   uint64_t last_visited_attempt_ = 0;
   Duration next_scan_time_{};
-  Duration next_leadership_request_time_{};
   std::vector<pb::ForwardReply> replies_;
 };
 

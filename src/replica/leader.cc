@@ -4,8 +4,8 @@
 
 #include "base/encoding.h"
 #include "base/system_keys.h"
+#include "compat/command_traits.h"
 #include "protocol/activation_description.h"
-#include "protocol/command_patterns.h"
 #include "replica/key_denial.h"
 
 namespace clustermap::replica {
@@ -29,12 +29,10 @@ bool needs_snapshot(const Context& context, MemberId member_id) {
   return last_index < context.core.get_last_index() && !context.core.get_entry(last_index + 1);
 }
 
-// Such a voter gets no entry that it could sync. One of release 0.4 does not report whether its disk works.
-bool will_vote_after_download(const Context& context, MemberId member_id, bool is_forced) {
+// Such a voter gets no entry that it could sync.
+bool will_vote_after_download(const Context& context, MemberId member_id) {
   const pb::MemberStatus& status = context.members.get_status(member_id);
-  if (status.state() != "follower") return false;
-  return status.has_syncs_during_download() ? status.syncs_during_download()
-                                            : is_forced && needs_snapshot(context, member_id);
+  return status.state() == "follower" && status.syncs_during_download();
 }
 
 // A member that is stopped or lags behind the log may defer the results of its next snapshot.
@@ -65,9 +63,7 @@ std::optional<pb::CommandError> check_remaining_request_ids(const Context& conte
 // Checks that the voters which satisfy `syncs_log` or download are a majority after a removal or a denial of keys.
 Status check_remaining_quorum(const Context& context, const pb::Command& command,
                               const std::function<bool(MemberId)>& syncs_log) {
-  const auto has_working_disk = [&](MemberId id) {
-    return syncs_log(id) || will_vote_after_download(context, id, command.is_forced());
-  };
+  const auto has_working_disk = [&](MemberId id) { return syncs_log(id) || will_vote_after_download(context, id); };
   if (!is_membership_command(command)) return check_key_denial(context, list_denied_keys(command), has_working_disk);
   if (command.kind() != pb::Command::REMOVE_MEMBER) return {};
   pb::PaxosConfiguration remaining;
@@ -84,7 +80,7 @@ Status check_remaining_quorum(const Context& context, const pb::Command& command
 
 // A timestamp is an upper bound, so a fast clock in a bare majority would extend the lifetime of a secret.
 std::optional<pb::CommandError> check_token_lifetime(const Context& context, const pb::Command& command) {
-  if (command.kind() != pb::Command::MAP || !may_set_token_lifetime(command.body()) ||
+  if (!compat::get_command_traits(command).sets_token_lifetime() ||
       !context.clock.is_disputed(context.core.get_configuration())) {
     return std::nullopt;
   }
@@ -159,14 +155,14 @@ std::unique_ptr<Leader::OpenCommand> Leader::open_command(const pb::Command& com
 void Leader::track_command(const pb::Command& command, std::unique_ptr<OpenCommand> open) {
   admitted_.push_back(std::move(open));
   if (affects_quorum(command)) last_membership_index_ = installed_index_ + admitted_.size();
-  if (command.kind() == pb::Command::MAP && may_contain_revocation(command.body()))
-    last_revocation_index_ = installed_index_ + admitted_.size();
   order_conditions_.track_command(command, installed_index_ + admitted_.size());
   activations_.track_command(command, installed_index_ + admitted_.size());
 }
 
 void Leader::propose_command(pb::Command command, std::unique_ptr<OpenCommand> open) {
   activations_.mark_command(command);
+  if (command.kind() != pb::Command::MAP && command.kind() != pb::Command::CANCEL)
+    command.set_requires_admin_token(!command.credential().empty());
   track_command(command, std::move(open));
   proposer_.add_command(std::move(command));
 }
@@ -293,12 +289,6 @@ std::optional<pb::CommandError> Leader::find_reason_to_decline(const pb::Replica
     const std::string request_key = make_request_key(command);
     return !open_by_request_key_.contains(request_key) && !results.contains(request_key);
   };
-  for (const pb::Command& command : submit.commands()) {
-    if (must_await_revocation(command) && is_new(command)) {
-      return make_error(ErrorCode::kUnavailable,
-                        "until the finalization, a cluster operation waits for the result of each token revocation");
-    }
-  }
   if (submit.commands_size() == 1 && affects_quorum(submit.commands(0)) && is_new(submit.commands(0)))
     return is_membership_changing() ? check_membership_change(submit.commands(0)) : probe_disks(submit.commands(0));
   return std::nullopt;
@@ -443,12 +433,6 @@ std::optional<pb::CommandError> Leader::check_credential(const pb::Command& comm
   return make_error(ErrorCode::kUnauthorized, "the bearer token has been revoked or rotated");
 }
 
-bool Leader::must_await_revocation(const pb::Command& command) const {
-  return last_revocation_index_ > installed_index_ && command.kind() != pb::Command::MAP &&
-         command.kind() != pb::Command::CANCEL && !command.credential().empty() &&
-         !activations_.can_require_admin_token();
-}
-
 std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command& command) const {
   if (auto error = check_credential(command)) return error;
   if (auto error = check_token_lifetime(context_, command)) return error;
@@ -481,11 +465,6 @@ std::optional<pb::CommandError> Leader::check_membership_change(const pb::Comman
     }
     const auto endpoint = net::parse_member_endpoint(command.member_address());
     if (!endpoint) return make_error(ErrorCode::kInvalidArgument, endpoint.error().message);
-  }
-  // A member of an earlier release would compute another result.
-  if (command.kind() == pb::Command::UPDATE_MEMBER &&
-      context_.sequencer.get_active_module() != context_.members.get_status(context_.member_id).offered_module()) {
-    return make_error(ErrorCode::kUpgradeBlocked, "finalize the upgrade before changing a member's address");
   }
   Status status;
   if (is_membership_command(command)) status = context_.core.check_membership_change(to_membership_change(command));

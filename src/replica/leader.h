@@ -88,11 +88,8 @@ class Leader {
   // Refuses the command for its waiters if it cannot wait.
   void queue_command(pb::Command command, std::unique_ptr<OpenCommand> open);
   bool is_membership_changing() const;
-  // For a cancellation, which no worker runs, and for a cluster operation during a rolling upgrade, the only check
-  // after the gateway's.
+  // For a cancellation, which no worker runs, this is the only check after the gateway's.
   std::optional<pb::CommandError> check_credential(const pb::Command& command) const;
-  // True if only check_credential() would check the token of `command`, and an unresolved command may revoke it.
-  bool must_await_revocation(const pb::Command& command) const;
   std::optional<pb::CommandError> find_reason_to_refuse(const pb::Command& command) const;
   std::optional<pb::CommandError> check_membership_change(const pb::Command& command) const;
   std::optional<pb::CommandError> check_transfer(const pb::Command& command) const;
@@ -113,7 +110,6 @@ class Leader {
   absl::flat_hash_map<std::string_view, OpenCommand*> open_by_request_key_;
   size_t waiter_count_ = 0;
   CommandIndex last_membership_index_ = 0;
-  CommandIndex last_revocation_index_ = 0;
   Duration next_bootstrap_time_{};
 };
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/command_patterns.h"
+#include "compat/command_traits.h"
 
 namespace clustermap::replica {
 namespace {
@@ -19,7 +19,7 @@ constexpr Duration kMaxSealDelay = std::chrono::milliseconds(25);
 }  // namespace
 
 bool needs_exact_epoch(const pb::Commands& entry, const pb::Command& command) {
-  return entry.single_epoch() || (command.kind() == pb::Command::MAP && may_mark_daemon_lost(command.body()));
+  return entry.single_epoch() || compat::get_command_traits(command).needs_exact_epoch();
 }
 
 ResultProposer::ResultProposer(const Context& context, std::optional<Misprediction> misprediction)

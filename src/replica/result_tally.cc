@@ -5,7 +5,6 @@
 #include <set>
 
 #include "module/evidence.h"
-#include "protocol/command_patterns.h"
 
 namespace clustermap::replica {
 namespace {
@@ -37,13 +36,6 @@ bool may_have_expired_evidence(const Context& context, CommandIndex index) {
   return !time_ms || *time_ms > static_cast<int64_t>(deadlines[0]);
 }
 
-// The modules of releases 0.3 and 0.4, which export this name, count a fence's TTL from its proposal. So does that of
-// release 0.2, but its members would bind the request id to `stale_evidence`.
-bool has_module_of_format_3(const Sequencer& sequencer) {
-  const std::string_view wasm = sequencer.get_store().get_installed_reader().find_record(kModuleCodeKey).value_or("");
-  return wasm.find("record_format_3") != std::string_view::npos;
-}
-
 }  // namespace
 
 std::string_view ResultTally::Vote::get_chain_hash() const {
@@ -54,7 +46,6 @@ ResultTally::ResultTally(const Context& context)
     : context_(context),
       decided_index_(context.sequencer.get_installed_index()),
       inherited_index_(context.sequencer.get_accepted_index()),
-      rejects_inherited_fences_(inherited_index_ > decided_index_ && has_module_of_format_3(context.sequencer)),
       chain_hash_(context.sequencer.get_chain_hash()) {}
 
 void ResultTally::add_report(MemberId member_id, pb::ResultReport report) {
@@ -133,14 +124,6 @@ std::optional<pb::Execution> ResultTally::decide_next_result() {
   if (decided_index_ < inherited_index_ && may_have_expired_evidence(context_, decided_index_ + 1)) {
     return impose_rejection(
         make_error(ErrorCode::kStaleEvidence, "the deadline of the command's check passed during a change of leader"));
-  }
-  // The request id stays free, so the gateway or the caller submits the fence again, with a new timestamp.
-  if (rejects_inherited_fences_ && decided_index_ < inherited_index_) {
-    const pb::Command& command = *context_.sequencer.get_command(decided_index_ + 1).command;
-    if (command.kind() == pb::Command::MAP && may_add_expiring_fence(command.body())) {
-      return impose_rejection(
-          make_error(ErrorCode::kStaleEvidence, "a change of leader would have counted against ttl_seconds"));
-    }
   }
   if (!votes_.empty()) {
     if (auto execution = take_matching_execution()) return execution;

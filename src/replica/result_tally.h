@@ -57,7 +57,6 @@ class ResultTally {
   const Context& context_;
   CommandIndex decided_index_;
   CommandIndex inherited_index_;  // The last command that was in the log when this leader started.
-  bool rejects_inherited_fences_;
   Digest chain_hash_;
   std::deque<Votes> votes_;                  // From the command after decided_index_.
   std::optional<Duration> wait_start_time_;  // When that command became the oldest undecided one.

@@ -17,7 +17,7 @@ class SegmentSplitter {
  public:
   // Call for each received message.
   void record_request(MemberId peer_id, const pb::PeerMessage& message);
-  // The next process of `peer_id` may run release 0.4.
+  // The next process of `peer_id` has no fragments.
   void handle_disconnection(MemberId peer_id) { requests_.erase(peer_id); }
   // If `peer_id` requests fragments, removes the entries of a large segment from `message`. Returns the fragments that
   // the peer lacks, which must be sent before `message`.

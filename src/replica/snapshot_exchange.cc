@@ -8,18 +8,11 @@ namespace {
 constexpr Duration kKeepaliveInterval = std::chrono::seconds(1);
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 constexpr Duration kRefusalLifetime = std::chrono::seconds(3);
-// Within this time, a majority that does not need the refused voter has elected a leader.
-constexpr Duration kBlockedVoterTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxUnwrittenBytes = 16 << 20;
 // The log is in memory, so a receiver that is slower than the writes must not retain it without limit.
 constexpr uint64_t kMaxRetainedBytesPerUpload = 256 << 20;
 // A restore sets the round of the ballot to the Unix time in seconds. Otherwise, rounds count up from 0.
 constexpr paxos::Ballot kMinRestoredBallot = uint64_t{100'000'000} * (paxos::kMaxMemberId + 1);
-
-// Only release 0.4 omits `syncs_during_download`. A member with a suspect disk reports epoch 0 and is no follower.
-bool is_intact_member_of_release_04(const pb::MemberStatus& status) {
-  return !status.has_syncs_during_download() && (status.epoch() != 0 || status.state() == "follower");
-}
 
 }  // namespace
 
@@ -48,12 +41,6 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
   const pb::PaxosMember* receiver = context_.find_member(receiver_id);
   const bool is_voter = receiver != nullptr && !receiver->learner();
   if (is_voter && request.may_defer_if_promoted()) request.set_may_defer_history(true);
-  // Before the upgrade is finalized, the receiver may return to a release that refuses a store with gaps. Without
-  // quorum, its vote is more urgent.
-  if (context_.core.has_quorum() &&
-      context_.sequencer.get_active_module() != context_.members.get_status(context_.member_id).offered_module()) {
-    request.clear_may_defer_history();
-  }
   // A majority has applied every result but the latest ones, which may therefore exist on too few other members.
   // The factors cover the reserves and the exempt commands of AdmissionQueue.
   const auto new_sender = std::make_shared<store::TransferSender>(2 * context_.settings.max_unresolved_commands,
@@ -61,10 +48,6 @@ void SnapshotExchange::handle_request(MemberId receiver_id, pb::TransferRequest 
   if (!request.end_rows().empty()) uploads_.erase(receiver_id);
   Upload& upload = uploads_.try_emplace(receiver_id, new_sender).first->second;
   upload.request_time = context_.now;
-  // A voter of release 0.4 cannot defer history, and this member can neither fill nor abandon a gap without its vote.
-  const bool may_trim = is_voter && is_intact_member_of_release_04(context_.members.get_status(receiver_id));
-  if (!may_trim || context_.core.has_quorum()) upload.blocked_time.reset();
-  upload.sender->set_trims_gaps(upload.blocked_time && context_.now - *upload.blocked_time >= kBlockedVoterTimeout);
   upload.is_reading = true;
   context_.host.read_history(store_.get_history(),
                              std::bind_front(&store::TransferSender::prepare_chunk, upload.sender, request),
@@ -84,7 +67,6 @@ void SnapshotExchange::send_chunk(MemberId receiver_id, const pb::TransferReques
   } else {
     spdlog::error("snapshot_refused receiver_id={} reason={}", receiver_id, chunk.error().message);
     message.set_transfer_refusal(true);
-    if (!upload.blocked_time && !context_.core.has_quorum()) upload.blocked_time = context_.now;
   }
   context_.host.send_to_peer(receiver_id, message);
 }
@@ -153,11 +135,8 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
 
 uint64_t SnapshotExchange::get_origin_id(MemberId sender_id, const pb::TransferChunk& chunk) const {
   if (chunk.restored_pool_id() != 0) return chunk.restored_pool_id();
-  const paxos::Ballot ballot = get_last_ballot(sender_id);
   // A restore by release 0.1 sets no `restored_pool_id`.
-  if (chunk.has_restored_pool_id()) return ballot < kMinRestoredBallot ? 0 : UINT64_MAX;
-  // A sender of release 0.4 does not identify its restore, so after one only that sender may continue.
-  return ballot != 0 && ballot < kMinRestoredBallot ? 0 : uint64_t{sender_id} << 32;
+  return get_last_ballot(sender_id) < kMinRestoredBallot ? 0 : UINT64_MAX;
 }
 
 std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(MemberId sender_id,

@@ -44,8 +44,7 @@ class SnapshotExchange {
     Duration request_time{};
     uint64_t snapshot_history_bytes = 0;  // count_history_bytes() when the snapshot was taken.
     ChunkSplitter splitter{};
-    bool is_reading = false;                 // Host::read_history() is preparing a chunk.
-    std::optional<Duration> blocked_time{};  // The first refusal of a voter since this member last had quorum.
+    bool is_reading = false;  // Host::read_history() is preparing a chunk.
   };
   struct Download {
     store::TransferReceiver receiver;

@@ -49,7 +49,7 @@ class StepRunner {
   void check_map(LoadedModule& module, std::string cursor) {
     do {
       cursor = run_step(module, abi::Operation::kCheckMap, cursor);
-    } while (!cursor.empty() && module.get_interface().version > 1);
+    } while (!cursor.empty());
   }
 
  private:
@@ -61,9 +61,7 @@ class StepRunner {
     std::string cursor = std::move(*result_.mutable_response());
     result_.clear_response();
     // The records that one step read do not determine the earlier steps.
-    if (result_.error().has_fault() && module.get_interface().version > 1) {
-      result_.mutable_error()->mutable_fault()->clear_reproducer();
-    }
+    if (result_.error().has_fault()) result_.mutable_error()->mutable_fault()->clear_reproducer();
     if (!has_failed() && operation == abi::Operation::kMigrate) {
       Writes writes;
       host.take_writes(writes);
@@ -72,7 +70,7 @@ class StepRunner {
       has_published_writes_ |= std::ranges::any_of(
           writes, [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); });
     }
-    if (!has_failed() && module.get_interface().version > 1) check_limits();
+    if (!has_failed()) check_limits();
     return has_failed() ? std::string() : cursor;
   }
 
@@ -164,28 +162,31 @@ Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records,
   const auto unfinished = read_migration(records);
   const std::string_view outgoing_wasm =
       records.find_record(kOutgoingCodeKey).value_or(records.find_record(kModuleCodeKey).value_or(""));
-  const auto outgoing = modules.load_module(outgoing_wasm);
   const auto incoming = modules.load_module(command.body());
   if (!incoming) return make_error_result(Outcome::INVALID, incoming.error());
   LoadedModule& module = **incoming;
-  const bool has_budget = module.get_interface().version > 1;
+  if (module.is_retired()) {
+    return make_error_result(Outcome::CONFLICT, {ErrorCode::kFailedPrecondition, std::string(abi::kNoRollbackMessage)});
+  }
   const bool is_active = records.find_record(kModuleHashKey) == module.get_hash();
-  // A binary with only host_v1 checks the map again, and may be computing this result too.
-  if (is_active && !unfinished && (has_budget || command.is_rollback())) return {};
+  if (is_active && !unfinished) return {};
   if (command.is_rollback() && records.find_record(kPreviousCodeKey) != command.body()) {
     return make_error_result(Outcome::CONFLICT,
                              {ErrorCode::kFailedPrecondition, "another finalization has preceded this rollback"});
   }
 
   pb::Migration state;
-  state.set_source_format(outgoing ? (*outgoing)->get_record_format() : abi::kFirstRecordFormat);
+  state.set_source_format(read_module_description(outgoing_wasm).record_format);
   state.set_is_migrating_down(state.source_format() > module.get_record_format());
+  const auto outgoing =
+      state.is_migrating_down() ? modules.load_module(outgoing_wasm) : std::shared_ptr<LoadedModule>();
+  if (!outgoing) return make_error_result(Outcome::CONFLICT, outgoing.error());
   if (unfinished && !state.is_migrating_down()) {
     state.set_source_format(std::min(state.source_format(), unfinished->source_format()));
   }
   state.set_cursor(find_prepared_cursor(records, command, module));
   StepRunner runner(records, invocation, check_runner);
-  Migration migration(state, outgoing ? outgoing->get() : nullptr, module);
+  Migration migration(state, outgoing->get(), module);
   migration.run_steps(runner, kResultBytes);
   WriteLayer writes = migration.describe_progress(runner, outgoing_wasm);
   migration.run_steps(runner, SIZE_MAX);
@@ -199,22 +200,18 @@ Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records,
   writes.entries[std::string(kIncomingCodeKey)].value.reset();
   if (command.is_rollback()) {
     writes.entries[std::string(kPreviousCodeKey)].value.reset();
-  } else if (has_budget && !is_active) {
+  } else if (!is_active) {
     writes.entries[std::string(kPreviousCodeKey)].value = records.find_record(kModuleCodeKey);
   }
-  if (module.get_record_format() < kCheckpointRecordFormat) {
-    if (records.find_record(kCheckpointStartKey)) writes.entries[std::string(kCheckpointStartKey)].value.reset();
-  } else if (state.source_format() < kCheckpointRecordFormat) {
+  if (state.source_format() < kCheckpointRecordFormat && module.get_record_format() >= kCheckpointRecordFormat) {
     writes.entries[std::string(kCheckpointStartKey)].value = std::to_string(invocation.command_index());
   }
   if (module.get_record_format() >= kGenerationRecordFormat && !records.find_record(kGenerationKeys[0])) {
     const std::string generation = encode_generation(derive_generation(invocation));
     for (const std::string_view key : kGenerationKeys) writes.entries[std::string(key)].value = generation;
   }
-  if (has_budget) {
-    writes.entries[std::string(kMapBudgetKey)].value =
-        encode_map_budget(decode_map_budget(records.find_record(kMapBudgetKey)), runner.get_records().get_size());
-  }
+  writes.entries[std::string(kMapBudgetKey)].value =
+      encode_map_budget(decode_map_budget(records.find_record(kMapBudgetKey)), runner.get_records().get_size());
   Outcome result = runner.take_result();
   writes.take_changes(records, *result.mutable_writes());
   return result;

@@ -63,7 +63,6 @@ Status check_budget(const RecordView& records, const Writes& writes, int reserve
   const auto count_write = [&](const pb::Write& write) {
     size.replace_record(write.key(), records.find_record(write.key()), get_written_value(write));
   };
-  // The module of release 0.4 writes no marks, so its results stay equal to those that a member of 0.4 computes.
   const bool has_removal_mark = std::ranges::any_of(writes, is_removal_mark);
   for (const pb::Write& write : writes) {
     if (has_removal_mark) {

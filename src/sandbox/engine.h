@@ -52,6 +52,10 @@ struct ModuleDescription {
   const HostInterface* interface = kHostInterfaces.data();
   uint32_t record_format = abi::kFirstRecordFormat;
   std::unordered_map<uint32_t, std::string> function_names;  // By function index.
+
+  // True for the module of release 0.4 or earlier, which this release does not run. An activation still converts its
+  // records, because that runs only the incoming module.
+  bool is_retired() const { return interface->import_module != abi::kImportModule && record_format < 4; }
 };
 
 ModuleDescription read_module_description(std::string_view wasm);

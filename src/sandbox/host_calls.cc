@@ -6,7 +6,6 @@
 #include <cstring>
 #include <set>
 
-#include "module/evidence.h"
 #include "protocol/framing.h"
 
 namespace clustermap::sandbox {
@@ -51,8 +50,7 @@ HostCalls::HostCalls(const HostInterface& interface, const RecordView& records, 
       records_(records),
       invocation_(invocation),
       body_(body),
-      evidence_(interface.version >= abi::kFirstEvidenceVersion ? std::string_view(invocation.command().evidence())
-                                                                : ""),
+      evidence_(invocation.command().evidence()),
       header_{.command_index = operation == abi::Operation::kAdmit || operation == abi::Operation::kPreview
                                    ? kDryRunCommandIndex
                                    : invocation.command_index(),
@@ -63,7 +61,7 @@ HostCalls::HostCalls(const HostInterface& interface, const RecordView& records, 
               .credential_size = static_cast<uint32_t>(invocation.command().credential().size()),
               .body_size = static_cast<uint32_t>(body.size())},
       stage_(get_first_stage(operation)),
-      max_fuel_(operation == abi::Operation::kAdmit || operation == abi::Operation::kApply ? interface.max_command_fuel
+      max_fuel_(operation == abi::Operation::kAdmit || operation == abi::Operation::kApply ? abi::kMaxCommandFuel
                                                                                            : abi::kMaxFuel),
       fuel_limit_(
           std::min(abi::kBaseFuel + abi::kFuelPerBodyByte * body.size() + abi::kFuelPerEvidenceByte * evidence_.size(),
@@ -194,9 +192,7 @@ int32_t HostCalls::seek_key(std::string_view key, uint64_t prefix_size, uint64_t
 
 void HostCalls::write_record(std::string_view key, std::optional<std::string_view> value) {
   charge_fuel(interface_.write_fuel);
-  const bool is_host_record =
-      interface_.version == 1 ? key == kModuleCodeKey || key == kModuleHashKey : key.starts_with(kHostRecordPrefix);
-  if (key.empty() || is_host_record) throw HostTrap{FaultKind::kInvalidHostCall};
+  if (key.empty() || key.starts_with(kHostRecordPrefix)) throw HostTrap{FaultKind::kInvalidHostCall};
   const size_t value_size = value ? value->size() : 0;
   if (key.size() > abi::kMaxKeyBytes || value_size > abi::kMaxValueBytes) throw HostTrap{FaultKind::kOutputLimit};
   const size_t entry_count = writes_.entries.size();
@@ -222,7 +218,7 @@ void HostCalls::add_fuel(uint64_t fuel) {
   if (std::exchange(has_added_fuel_, true)) return;
   fuel = std::min(fuel, max_fuel_ - fuel_limit_);
   const uint64_t admitted_limit = invocation_.command().fuel_limit();
-  if (header_.operation == abi::Operation::kApply && interface_.version >= 2 && admitted_limit != 0) {
+  if (header_.operation == abi::Operation::kApply && admitted_limit != 0) {
     withheld_fuel_ = fuel - std::min(fuel, admitted_limit - std::min(admitted_limit, fuel_limit_));
     fuel -= withheld_fuel_;
   }

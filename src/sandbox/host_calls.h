@@ -80,7 +80,7 @@ class HostCalls final : public HostCallHandler {
   std::optional<abi::FaultKind> fault_kind_;
   WriteLayer writes_;
   size_t write_set_bytes_ = 0;
-  std::array<std::string, static_cast<size_t>(abi::Channel::kPreconditions) + 1> outputs_;
+  std::array<std::string, static_cast<size_t>(abi::Channel::kTraits) + 1> outputs_;
   std::string read_keys_;  // One frame per key.
 
   // Valid during a call.

@@ -10,7 +10,6 @@ namespace clustermap::sandbox {
 
 // What distinguishes the versions of module/abi.h. A released row never changes.
 struct HostInterface {
-  int version;
   std::string_view import_module;
   abi::Channel last_channel;
   uint64_t call_fuel;
@@ -18,14 +17,12 @@ struct HostInterface {
   uint64_t get_fuel;
   uint64_t seek_fuel;
   uint64_t write_fuel;
-  uint64_t max_command_fuel;
 };
 
 // journal/fuel.md derives the prices.
-inline constexpr std::array<HostInterface, 3> kHostInterfaces = {{
-    {1, "host_v1", abi::Channel::kFaultDetail, 2, 38, 38, 38, abi::kMaxFuel},
-    {2, "host_v2", abi::Channel::kPreconditions, 8, 100, 200, 400, abi::kMaxCommandFuel},
-    {3, abi::kImportModule, abi::Channel::kPreconditions, 8, 100, 200, 400, abi::kMaxCommandFuel},
+inline constexpr std::array<HostInterface, 2> kHostInterfaces = {{
+    {"host_v3", abi::Channel::kPreconditions, 8, 100, 200, 400},
+    {abi::kImportModule, abi::Channel::kTraits, 8, 100, 200, 400},
 }};
 
 // Returns nullptr if this binary does not provide `import_module`.

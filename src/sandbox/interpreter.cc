@@ -57,7 +57,7 @@ HostCall find_host_call(const interp::ImportType& import, const std::string& int
   }
   const auto* type = wabt::dyn_cast<interp::FuncType>(import.type.get());
   const auto call = type == nullptr ? kHostCalls.end() : kHostCalls.find(import.name + " " + format_signature(*type));
-  if (call == kHostCalls.end() || (interface->version == 1 && call->second > kGetProcessRandomCall)) {
+  if (call == kHostCalls.end()) {
     throw UnsupportedModule("the module imports the unknown host call " + import.name);
   }
   return call->second;

@@ -4,11 +4,11 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "compat/checkpoint_start.h"
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/placement_inputs.h"
 #include "map/record_codec.h"
-#include "module/evidence.h"
 #include "protocol/rebuild_command.h"
 #include "sandbox/activation.h"
 #include "sandbox/budget_check.h"
@@ -90,10 +90,14 @@ bool has_admin_token(const SpeculativeRecords& records, const pb::Invocation& in
          !map::has_expired(token->expires_at_ms(), invocation.timestamp_ms());
 }
 
-void raise_checkpoint_start(uint64_t command_index, Writes& writes) {
-  add_write(writes, kCheckpointStartKey, std::to_string(command_index));
-  std::sort(writes.pointer_begin(), writes.pointer_end(),
-            [](const pb::Write* left, const pb::Write* right) { return left->key() < right->key(); });
+Outcome set_budget(const SpeculativeRecords& records, const pb::Command& command) {
+  pb::MapBudget budget = decode_map_budget(records.find_record(kMapBudgetKey));
+  if (!budget.MergeFromString(command.body())) {
+    return make_error_result(Outcome::MALFORMED, {ErrorCode::kMalformed, "the body is not a MapBudget"});
+  }
+  Outcome result;
+  add_write(*result.mutable_writes(), kMapBudgetKey, encode_map_budget(budget, records.get_size()));
+  return result;
 }
 
 // A preview cannot know the command's index, so it shows the version 0.
@@ -156,22 +160,18 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
 
 Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::Invocation& invocation) {
   const auto module = modules_.load_active_module(records);
-  if (!module) return make_error_result(Outcome::CONFLICT, module.error());
-  if (records.find_record(kMigrationKey)) {
+  if (!module || records.find_record(kMigrationKey)) {
     Outcome result = make_error_result(
-        Outcome::CONFLICT, {ErrorCode::kMigrating, "the records are being migrated after a finalization; retry"});
-    result.mutable_error()->set_retryable(true);
+        Outcome::CONFLICT,
+        module ? Error{ErrorCode::kMigrating, "the records are being migrated after a finalization; retry"}
+               : module.error());
+    result.mutable_error()->set_retryable(result.error().code() != ErrorCode::kNoModule);
     return result;
   }
 
   const auto operation = static_cast<abi::Operation>(invocation.operation());
-  const HostInterface& interface = (*module)->get_interface();
   const pb::Command& command = invocation.command();
-  // Only a rollback leads here. The controller's commands, which have no credential, are safe without their evidence.
-  if (interface.version < abi::kFirstEvidenceVersion && !command.evidence().empty() && !command.credential().empty()) {
-    return make_error_result(Outcome::CONFLICT, {ErrorCode::kStaleEvidence, "the active module checks no evidence"});
-  }
-  HostCalls host(interface, records, invocation, operation, command.body());
+  HostCalls host((*module)->get_interface(), records, invocation, operation, command.body());
   Outcome result = (*module)->run_instance(host);
   const bool is_oversized = operation == abi::Operation::kApply && result.response().size() > kMaxResultResponseBytes;
   if (operation == abi::Operation::kAdmit || is_oversized) result.clear_response();
@@ -180,32 +180,17 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
     result.set_published_bytes(host.count_published_bytes());
     result.set_may_move_pg(host.has_written_key(map::is_placement_key));
   }
-  if (operation != abi::Operation::kApply) result.set_interface_version(interface.version);
   if (operation == abi::Operation::kQuery || result.verdict() != Outcome::OK) return result;
   if (operation != abi::Operation::kAdmit || !result.preconditions().empty())
     host.take_writes(*result.mutable_writes());
-  if (operation == abi::Operation::kAdmit || interface.version == 1) return result;
+  if (operation == abi::Operation::kAdmit) return result;
   const Status status = check_budget(records, result.writes(), count_reserves(invocation.command(), result));
-  if (status && command.lacks_checkpoint())
-    raise_checkpoint_start(invocation.command_index(), *result.mutable_writes());
+  if (status) compat::raise_checkpoint_start(invocation, *result.mutable_writes());
   if (status) return result;
   Outcome rejection = make_error_result(Outcome::CONFLICT, status.error());
   rejection.set_fuel_used(result.fuel_used());
   rejection.set_fuel_limit(result.fuel_limit());
   return rejection;
-}
-
-Outcome Invoker::set_budget(const SpeculativeRecords& records, const pb::Command& command) {
-  const auto module = modules_.load_active_module(records);
-  // A binary with only host_v1 may be computing this result too.
-  if (!module || (*module)->get_interface().version == 1) return make_unknown_kind_result();
-  pb::MapBudget budget = decode_map_budget(records.find_record(kMapBudgetKey));
-  if (!budget.MergeFromString(command.body())) {
-    return make_error_result(Outcome::MALFORMED, {ErrorCode::kMalformed, "the body is not a MapBudget"});
-  }
-  Outcome result;
-  add_write(*result.mutable_writes(), kMapBudgetKey, encode_map_budget(budget, records.get_size()));
-  return result;
 }
 
 }  // namespace clustermap::sandbox

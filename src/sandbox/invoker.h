@@ -19,7 +19,6 @@ class Invoker {
 
  private:
   pb::InvocationResult run_active_module(const SpeculativeRecords& records, const pb::Invocation& invocation);
-  pb::InvocationResult set_budget(const SpeculativeRecords& records, const pb::Command& command);
 
   ModuleCache modules_;
 };

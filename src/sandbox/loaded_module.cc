@@ -67,6 +67,15 @@ pb::CommandError take_module_error(HostCalls& host) {
   return error;
 }
 
+void take_traits(HostCalls& host, pb::InvocationResult& result) {
+  const std::string bytes = host.take_output(Channel::kTraits);
+  if (bytes.size() != sizeof(abi::CommandTraits)) return;
+  pb::CommandTraits& traits = *result.mutable_traits();
+  traits.set_needs_exact_epoch(bytes[offsetof(abi::CommandTraits, needs_exact_epoch)] != 0);
+  traits.set_sets_token_lifetime(bytes[offsetof(abi::CommandTraits, sets_token_lifetime)] != 0);
+  traits.set_may_vacate_scope(bytes[offsetof(abi::CommandTraits, may_vacate_scope)] != 0);
+}
+
 }  // namespace
 
 pb::InvocationResult make_error_result(pb::InvocationResult::Verdict verdict, const Error& error) {
@@ -95,6 +104,7 @@ pb::InvocationResult LoadedModule::run_instance(HostCalls& host) {
   result.set_is_priority(host.is_priority());
   if (std::string text = host.take_output(Channel::kPreconditions); !text.empty())
     result.set_preconditions(std::move(text));
+  take_traits(host, result);
   result.set_fuel_used(host.get_fuel_limit() - std::max<int64_t>(execution.fuel, 0));
   const auto kind = classify_execution(execution, host);
   if (kind == FaultKind::kFuelExhausted && host.get_withheld_fuel() > 0) {

@@ -14,6 +14,7 @@ class LoadedModule {
 
   const std::string& get_hash() const { return hash_; }
   const HostInterface& get_interface() const { return *description_.interface; }
+  bool is_retired() const { return description_.is_retired(); }
   uint32_t get_record_format() const { return description_.record_format; }
 
   // Runs a fresh instance. The caller takes any writes from `host`.

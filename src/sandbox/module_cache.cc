@@ -31,7 +31,12 @@ Result<std::shared_ptr<LoadedModule>> ModuleCache::load_module(std::string_view 
 Result<std::shared_ptr<LoadedModule>> ModuleCache::load_active_module(const RecordView& records) {
   const auto hash = records.find_record(kModuleHashKey);
   if (!hash) return Error{ErrorCode::kNoModule, "the cluster has no active module yet"};
-  return load_module(*hash, [&] { return records.find_record(kModuleCodeKey).value_or(""); });
+  const auto get_wasm = [&] { return records.find_record(kModuleCodeKey).value_or(""); };
+  auto module = load_module(*hash, get_wasm);
+  if (module ? !(*module)->is_retired() : !read_module_description(get_wasm()).is_retired()) return module;
+  return Error{ErrorCode::kUnsupportedModule,
+               "the active module is that of release 0.4 or earlier; the members convert its records as soon as all of "
+               "them and all relays run this release, or else finalize release 0.5 with its own programs"};
 }
 
 }  // namespace clustermap::sandbox

@@ -141,7 +141,7 @@ class NativeEngine final : public Engine {
 Result<std::unique_ptr<Engine>> load_native_engine(std::string_view contents) try {
   SharedObject shared_object(contents);
   const void* symbol = nullptr;
-  for (const char* name : {CLUSTERMAP_NATIVE_MODULE_SYMBOL, CLUSTERMAP_EARLIER_NATIVE_MODULE_SYMBOLS}) {
+  for (const char* name : {CLUSTERMAP_NATIVE_MODULE_SYMBOL, CLUSTERMAP_PREVIOUS_NATIVE_MODULE_SYMBOL}) {
     if (symbol == nullptr) symbol = shared_object.find_symbol(name);
   }
   const auto* module = static_cast<const NativeModule*>(symbol);

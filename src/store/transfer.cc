@@ -128,10 +128,6 @@ Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request
   const HistorySize previous_size = std::exchange(previous_history_size_, size).value_or(size);
   RowCopier copier(request, history,
                    {size.row_count - previous_size.row_count, size.byte_count - previous_size.byte_count});
-  // The results hold the request ids, so their gap never counts as trimmed.
-  const bool trims_gaps = trims_gaps_ && !request.may_defer_history() &&
-                          (!history.lacks_request_ids() || history.get_range(Series::kResults).first() <=
-                                                               request.next_rows(static_cast<int>(Series::kResults)));
   for (const Series series : kAllSeries) {
     const auto index = static_cast<int>(series);
     const pb::SeriesRange& range = history.get_range(series);
@@ -139,7 +135,7 @@ Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request
         std::max({range.first(), request.next_rows(index), first_required_rows_ ? first_required_rows_->at(index) : 0});
     pb::TransferChunk::Rows& rows = *chunk.add_series();
     rows.set_first_row(first_row);
-    rows.set_follows_gap(!trims_gaps && first_row > std::max(get_oldest_row(range), request.next_rows(index)));
+    rows.set_follows_gap(first_row > std::max(get_oldest_row(range), request.next_rows(index)));
     if (rows.follows_gap() && !request.may_defer_history()) return make_incomplete_history_error();
     rows.set_follows_archive(series == Series::kResults && !rows.follows_gap() && first_row > request.next_rows(index));
     if (!copier.copy_rows(series, range.end(), rows)) return false;
@@ -325,7 +321,6 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
 
 pb::TransferRequest make_gap_request(const History& history, Series series) {
   pb::TransferRequest request;
-  // Release 0.4 ignores `end_rows`, and sends no row of the other series either.
   request.mutable_next_rows()->Resize(kAllSeries.size(), UINT64_MAX);
   request.mutable_end_rows()->Resize(kAllSeries.size(), 0);
   const pb::RowRange gap = get_last_gap(history.get_range(series));
@@ -353,7 +348,7 @@ bool add_gap_chunk(History& history, Series series, pb::TransferChunk& chunk) {
   const pb::SeriesRange& range = history.get_range(series);
   const bool is_trimmed = rows.first_row() > get_last_gap(range).first();
   if (is_trimmed && series == Series::kResults) {
-    if (rows.first_row() >= range.first()) return false;  // Release 0.4 has no archive.
+    if (rows.first_row() >= range.first()) return false;
     // The rows come before the archive, because the sender goes on trimming.
     history.split_gap(series, rows.first_row());
   } else if (is_trimmed) {

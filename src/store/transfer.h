@@ -36,8 +36,6 @@ class TransferSender {
   void prepare_chunk(const pb::TransferRequest& request, const History& history);
   Result<pb::TransferChunk> finish_chunk(const pb::TransferRequest& request, const StateStore& store,
                                          const CheckpointFactory& make_checkpoint);
-  // If set, a receiver that cannot defer history gets the gaps of every series but the results as trimmed rows.
-  void set_trims_gaps(bool trims_gaps) { trims_gaps_ = trims_gaps; }
   // The applied index of the state that is being sent, after which the receiver will need the log.
   std::optional<uint64_t> get_snapshot_index() const { return snapshot_index_; }
 
@@ -51,7 +49,6 @@ class TransferSender {
   Result<bool> has_all_rows_ = false;  // Of `prepared_chunk_`, as add_history_rows() returns it.
   uint64_t required_result_count_ = UINT64_MAX;
   uint64_t required_command_bytes_ = UINT64_MAX;
-  bool trims_gaps_ = false;
   // For each series, the end of the rows that the next snapshot defers. It stays fixed, or each chunk could add a gap.
   std::optional<std::array<uint64_t, kAllSeries.size()>> first_required_rows_;
   std::optional<HistorySize> previous_history_size_;  // At the previous chunk.

@@ -45,30 +45,30 @@ void wasm_rt_allocate_funcref_table(wasm_rt_funcref_table_t* table, uint32_t siz
 
 __attribute__((destructor)) static void free_table(void) { free(table_elements); }
 
-typedef struct Z_host_v3_instance_t* Imports;
+typedef struct Z_host_v4_instance_t* Imports;
 #define CALL_HOST(call, ...) host->call_host(call, &(struct HostCallArguments){{__VA_ARGS__}})
 
-void Z_host_v3Z_read_input(Imports imports, u32 buffer) { CALL_HOST(kReadInputCall, buffer); }
-u32 Z_host_v3Z_get_record(Imports imports, u32 key, u32 key_size, u32 value, u32 capacity) {
+void Z_host_v4Z_read_input(Imports imports, u32 buffer) { CALL_HOST(kReadInputCall, buffer); }
+u32 Z_host_v4Z_get_record(Imports imports, u32 key, u32 key_size, u32 value, u32 capacity) {
   return CALL_HOST(kGetRecordCall, key, key_size, value, capacity);
 }
-u32 Z_host_v3Z_seek_key(Imports imports, u32 key, u32 key_size, u32 prefix_size, u32 found_key) {
+u32 Z_host_v4Z_seek_key(Imports imports, u32 key, u32 key_size, u32 prefix_size, u32 found_key) {
   return CALL_HOST(kSeekKeyCall, key, key_size, prefix_size, found_key);
 }
-void Z_host_v3Z_put_record(Imports imports, u32 key, u32 key_size, u32 value, u32 value_size) {
+void Z_host_v4Z_put_record(Imports imports, u32 key, u32 key_size, u32 value, u32 value_size) {
   CALL_HOST(kPutRecordCall, key, key_size, value, value_size);
 }
-void Z_host_v3Z_delete_record(Imports imports, u32 key, u32 key_size) { CALL_HOST(kDeleteRecordCall, key, key_size); }
-void Z_host_v3Z_write_output(Imports imports, u32 channel, u32 data, u32 size) {
+void Z_host_v4Z_delete_record(Imports imports, u32 key, u32 key_size) { CALL_HOST(kDeleteRecordCall, key, key_size); }
+void Z_host_v4Z_write_output(Imports imports, u32 channel, u32 data, u32 size) {
   CALL_HOST(kWriteOutputCall, channel, data, size);
 }
-void Z_host_v3Z_enter_stage(Imports imports, u32 stage) { CALL_HOST(kEnterStageCall, stage); }
-void Z_host_v3Z_add_fuel(Imports imports, u64 fuel) { CALL_HOST(kAddFuelCall, fuel); }
-void Z_host_v3Z_raise_fault(Imports imports, u32 kind) { CALL_HOST(kRaiseFaultCall, kind); }
-void Z_host_v3Z_crash_worker(Imports imports) { CALL_HOST(kCrashWorkerCall, 0); }
-u64 Z_host_v3Z_get_process_random(Imports imports) { return CALL_HOST(kGetProcessRandomCall, 0); }
-u64 Z_host_v3Z_get_used_fuel(Imports imports) { return CALL_HOST(kGetUsedFuelCall, 0); }
-void Z_host_v3Z_declare_priority(Imports imports) { CALL_HOST(kDeclarePriorityCall, 0); }
+void Z_host_v4Z_enter_stage(Imports imports, u32 stage) { CALL_HOST(kEnterStageCall, stage); }
+void Z_host_v4Z_add_fuel(Imports imports, u64 fuel) { CALL_HOST(kAddFuelCall, fuel); }
+void Z_host_v4Z_raise_fault(Imports imports, u32 kind) { CALL_HOST(kRaiseFaultCall, kind); }
+void Z_host_v4Z_crash_worker(Imports imports) { CALL_HOST(kCrashWorkerCall, 0); }
+u64 Z_host_v4Z_get_process_random(Imports imports) { return CALL_HOST(kGetProcessRandomCall, 0); }
+u64 Z_host_v4Z_get_used_fuel(Imports imports) { return CALL_HOST(kGetUsedFuelCall, 0); }
+void Z_host_v4Z_declare_priority(Imports imports) { CALL_HOST(kDeclarePriorityCall, 0); }
 
 static void create_instance(void* instance, const struct NativeHost* native_host) {
   host = native_host;

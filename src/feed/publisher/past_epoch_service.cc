@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "feed/release.h"
 #include "protocol/past_epoch.h"
+#include "protocol/release.h"
 
 namespace clustermap::feed {
 namespace {

@@ -3,9 +3,9 @@
 
 #include "feed/name_hash.h"
 #include "feed/publisher/publisher.h"
-#include "feed/release.h"
 #include "map/keys.h"
 #include "map/racks.h"
+#include "protocol/release.h"
 
 namespace clustermap::feed {
 namespace {

@@ -8,13 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 using GapHandler = std::function<void(Result<std::string>)>;
 
-bool has_leader_of_other_release(const pb::ReplicaStatus& status) {
-  const auto leader = std::ranges::find(status.members(), status.leader_id(), &pb::ReplicaStatus::Member::id);
-  const auto own = std::ranges::find(status.members(), status.member_id(), &pb::ReplicaStatus::Member::id);
-  return leader != status.members().end() && own != status.members().end() &&
-         leader->offered_module() != own->offered_module();
-}
-
 class FeatureCollector final : public RelayQueries::Collector {
  public:
   FeatureCollector(const RelayQueries& relays, const ReplicaClient& replica, GapHandler on_done)
@@ -32,13 +25,9 @@ class FeatureCollector final : public RelayQueries::Collector {
   // The minimum wait is for a relay process that started after the last poll.
   bool check_completion(net::Clock::duration elapsed_time) override {
     std::set<MemberId> silent_member_ids = relays_.list_feeding_members();
-    // The subscribers of a member stay with it while only its link to this member is cut. A leader of release 0.4
-    // does not list the members that it reaches, so it may reach any.
-    const bool is_reachability_unknown =
-        leader_reachable_ids_.empty() && has_leader_of_other_release(replica_.get_status());
+    // The subscribers of a member stay with it while only its link to this member is cut.
     for (const pb::ReplicaStatus::Member& member : replica_.get_status().members()) {
-      if (!member.reachable() && (is_reachability_unknown || leader_reachable_ids_.contains(member.id())))
-        silent_member_ids.insert(member.id());
+      if (!member.reachable() && leader_reachable_ids_.contains(member.id())) silent_member_ids.insert(member.id());
     }
     std::erase_if(silent_member_ids, [this](MemberId member_id) { return counter_.has_all_answers(member_id); });
     for (const auto& [member_id, connection_id] : awaited_processes_) silent_member_ids.insert(member_id);
@@ -46,9 +35,8 @@ class FeatureCollector final : public RelayQueries::Collector {
     on_done_(silent_member_ids.empty()
                  ? Result<std::string>()
                  : Error{ErrorCode::kUnavailable,
-                         fmt::format("a relay process of member {} did not list its subscribers' features within 3 s{}",
-                                     uint32_t{*silent_member_ids.begin()},
-                                     is_reachability_unknown ? "; send the command to the leader" : "")});
+                         fmt::format("a relay process of member {} did not list its subscribers' features within 3 s",
+                                     uint32_t{*silent_member_ids.begin()})});
     return true;
   }
 

@@ -4,9 +4,9 @@
 #include <fmt/ranges.h>
 
 #include "feed/name_hash.h"
-#include "feed/release.h"
 #include "feed/subtree_report.h"
 #include "map/keys.h"
+#include "protocol/release.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -116,7 +116,7 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
     const auto entry = relays.find(hash);
     const bool is_connected = entry != relays.end();
     if (is_connected) {
-      if (feed::is_earlier_release(entry->second.release(), std::string(feed::get_release()))) {
+      if (is_earlier_release(entry->second.release(), std::string(get_release()))) {
         relay_warnings_.push_back(make_warning("relay_outdated", fmt::format("relay {} runs an earlier release", name),
                                                "upgrade or stop it"));
       }

@@ -181,10 +181,6 @@ void handle_set_budget(Services& services, const ExchangePtr& exchange) {
   pb::MapBudget budget;
   budget.set_max_records(get_budget_limit(fields, "max_records", kMinBudget.record_count));
   budget.set_max_bytes(get_budget_limit(fields, "max_bytes", kMinBudget.byte_count));
-  const std::string_view wasm = services.replica.get_state().records.find_record(kModuleCodeKey).value_or("");
-  if (sandbox::read_module_description(wasm).interface->version == 1) {
-    throw Error{ErrorCode::kFailedPrecondition, "the active module has no budget; finalize the upgrade first"};
-  }
   Json description{{"type", "budget.set"}};
   description.update(fields);
   auto command = make_operation(pb::Command::SET_BUDGET, description, 0);

@@ -41,7 +41,15 @@ struct CommandType {
   bool (*may_empty_domain)(const JsonValue& fields) = nullptr;
   // True if the command can stop a daemon or discard its data, so that the guard reads the temporary acting sets.
   bool may_stop_daemon = false;
+  // Null for a command without any trait.
+  abi::CommandTraits (*get_traits)(const JsonValue& fields) = nullptr;
 };
+
+// For a command whose traits do not depend on its fields.
+template <abi::CommandTraits kTraits>
+abi::CommandTraits get_constant_traits(const JsonValue&) {
+  return kTraits;
+}
 
 struct CommandFamily {
   Documentation title;

@@ -30,6 +30,10 @@ Status validate_token_scope(const JsonValue& fields) {
   return {};
 }
 
+abi::CommandTraits get_token_traits(const JsonValue& fields) {
+  return {.sets_token_lifetime = fields.get_number("ttl_seconds") > 0 || fields.get_number("overlap_seconds") > 0};
+}
+
 // Returns the time that is the seconds in `field` after the command's, or `default_ms` without that field.
 int64_t compute_expiry_ms(const Transaction& transaction, const JsonValue& fields, std::string_view field,
                           int64_t default_ms) {
@@ -208,7 +212,8 @@ constexpr CommandType kTokenTypes[] = {
                 R"("token_sha256": "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef"})",
      .apply_command = create_token,
      .validate_command = validate_token_scope,
-     .estimate_fuel = estimate_token_fuel},
+     .estimate_fuel = estimate_token_fuel,
+     .get_traits = get_token_traits},
     {.name = "token.rotate",
      .role = Role::kAdmin,
      .summary = "Replace a token's secret",
@@ -220,7 +225,8 @@ constexpr CommandType kTokenTypes[] = {
                 R"("token_sha256": "fedcba9876543210fedcba9876543210fedcba9876543210fedcba9876543210"})",
      .apply_command = rotate_token,
      .estimate_fuel = estimate_token_fuel,
-     .is_priority = true},
+     .is_priority = true,
+     .get_traits = get_token_traits},
     {.name = "token.revoke",
      .role = Role::kAdmin,
      .summary = "Delete an API token",

@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "compat/member_release.h"
 #include "protocol/framing.h"
 #include "protocol/hello.h"
+#include "protocol/release.h"
 
 namespace clustermap::replica {
 namespace {
@@ -127,8 +129,17 @@ void PeerNetwork::handle_frame(MemberId peer_id, std::string_view payload) {
     peers_[peer_id].denied_keys = message.denied_keys();
     close_revoked_connections();
   } else {
-    handlers_.on_message(peer_id, std::move(message));
+    if (message.has_status()) check_capabilities(peer_id, *message.mutable_status());
+    if (!peers_[peer_id].lacks_capabilities) handlers_.on_message(peer_id, std::move(message));
   }
+}
+
+void PeerNetwork::check_capabilities(MemberId peer_id, pb::MemberStatus& status) {
+  compat::add_undeclared_release(status);
+  peers_[peer_id].lacks_capabilities = (status.capabilities() & kRequiredCapabilities) != kRequiredCapabilities;
+  if (!peers_[peer_id].lacks_capabilities) return;
+  close_outbound(peer_id, "it runs release 0.4 or earlier, and this member needs 0.5 or later", kRefusedReconnectDelay);
+  close_inbound(peer_id);
 }
 
 void PeerNetwork::send_message(MemberId peer_id, const pb::PeerMessage& message) {

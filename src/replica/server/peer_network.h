@@ -39,7 +39,8 @@ class PeerNetwork {
     std::unique_ptr<Channel> inbound;
     net::Clock::time_point next_connect_time;
     std::string last_error;
-    pb::DeniedKeys denied_keys;  // From the peer's own deny list, while it is connected.
+    pb::DeniedKeys denied_keys;       // From the peer's own deny list, while it is connected.
+    bool lacks_capabilities = false;  // By its latest status. Its other messages are dropped meanwhile.
   };
 
   void connect_to_peer(MemberId peer_id, const net::Endpoint& endpoint);
@@ -50,6 +51,8 @@ class PeerNetwork {
   void handle_disconnection(MemberId peer_id);
   void close_outbound(MemberId peer_id, const std::string& reason, net::Clock::duration retry_delay);
   void close_inbound(MemberId peer_id);
+  // Completes `status`, and disconnects a peer that lacks one of kRequiredCapabilities.
+  void check_capabilities(MemberId peer_id, pb::MemberStatus& status);
   void handle_frame(MemberId peer_id, std::string_view payload);
 
   net::EventLoop& loop_;

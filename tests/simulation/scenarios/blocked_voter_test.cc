@@ -78,35 +78,7 @@ class BlockedVoter : public testing::TestWithParam<int> {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, BlockedVoter, testing::Range(0, 2));
 
-TEST_P(BlockedVoter, OfRelease04GetsASnapshotFromASenderWithGaps) {
-  Machine& old_voter = get_follower(0);
-  Machine& incomplete = get_follower(1);
-  old_voter.disable_history_deferral();
-  incomplete.crash_process(/*closes_connections=*/true);
-  apply_commands(20000);
-  // It has voted for the last command, and has not stored its result.
-  old_voter.crash_process(/*closes_connections=*/true);
-  cluster.get_network().set_conditions({.latency = 20ms});
-  leader->set_chunk_byte_delay(5us);
-  incomplete.start_process();
-  ASSERT_TRUE(client.wait_for_write({leader}, 20s));
-  apply_commands(40);
-  ASSERT_TRUE(get_history(incomplete).has_gap(Series::kCommands));
-
-  leader->crash_process(/*closes_connections=*/true);
-  old_voter.start_process();
-  ASSERT_TRUE(client.wait_for_write({&old_voter, &incomplete}, 30s));
-  EXPECT_FALSE(get_history(old_voter).has_gaps());
-  expect_all_request_ids(old_voter);
-  expect_all_request_ids(incomplete);
-}
-
 TEST_P(BlockedVoter, WithASuspectDiskWaitsForTheWholeHistory) {
-  expect_whole_history_after_leader_outage(get_follower(0), get_follower(1));
-}
-
-TEST_P(BlockedVoter, OfRelease04WithASuspectDiskWaitsForTheWholeHistory) {
-  get_follower(0).disable_history_deferral();
   expect_whole_history_after_leader_outage(get_follower(0), get_follower(1));
 }
 

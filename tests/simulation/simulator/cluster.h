@@ -10,8 +10,6 @@ struct ClusterOptions {
   replica::Settings settings{};
   Duration tick_interval = 10ms;
   Duration max_step_delay = 50us;  // Inputs that arrive within it share one flush.
-  // That a starting process exchanges only the messages of release 0.2, as in an upgrade or a rollback.
-  double previous_release_probability = 0;
 };
 
 std::string make_address(MemberId member_id);

@@ -4,21 +4,6 @@
 #include "simulator/cluster.h"
 
 namespace clustermap::simulation {
-namespace {
-
-// Removes the fields that release 0.2 neither sends nor reads.
-void clear_new_fields(pb::PeerMessage& peer_message) {
-  if (!peer_message.has_paxos()) return;
-  pb::PaxosMessage& message = *peer_message.mutable_paxos();
-  message.clear_elected_ballot();
-  message.clear_replaced_marks();
-  if (message.has_accepted()) message.mutable_accepted()->clear_takes_tentative_entries();
-  if (!message.has_accept()) return;
-  message.mutable_accept()->clear_shares_votes();
-  message.mutable_accept()->clear_tentative_segment();
-}
-
-}  // namespace
 
 Machine::Machine(Cluster& cluster, MemberId member_id, pb::PaxosConfiguration seed_configuration)
     : cluster_(cluster),
@@ -29,9 +14,7 @@ Machine::Machine(Cluster& cluster, MemberId member_id, pb::PaxosConfiguration se
 
 void Machine::start_process() {
   if (node_) return;
-  process_.is_previous_release = scheduler_.draw_chance(cluster_.get_options().previous_release_probability);
-  scheduler_.record_event("process_started", "member={} is_previous_release={}", member_id_,
-                          process_.is_previous_release);
+  scheduler_.record_event("process_started", "member={}", member_id_);
   const bool is_behind = store::read_progress_mark(disk_) < disk_.get_synced_image().progress_mark;
   replica::NodeOptions options{.member_id = member_id_,
                                .seed_configuration = seed_configuration_,
@@ -134,13 +117,8 @@ void Machine::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
 }
 
 void Machine::send_packet(MemberId peer_id, pb::PeerMessage packet) {
-  if (process_.is_previous_release) clear_new_fields(packet);
-  if (!defers_history_ && packet.has_transfer_request()) packet.mutable_transfer_request()->clear_may_defer_history();
-  if (!defers_history_ && packet.has_status()) packet.mutable_status()->clear_syncs_during_download();
   Machine& peer = cluster_.get_machine(peer_id);
-  if (!peer.defers_history_ && packet.has_transfer_refusal()) return;
   cluster_.get_network().send_packet(member_id_, peer_id, [this, &peer, packet = std::move(packet)]() mutable {
-    if (peer.process_.is_previous_release) clear_new_fields(packet);
     peer.post_input([this, input = std::move(packet)](replica::Node& node) mutable {
       node.handle_peer_message(member_id_, std::move(input));
     });

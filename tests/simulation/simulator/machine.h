@@ -41,8 +41,6 @@ class Machine final : private replica::Host {
   void set_uncached_table(std::optional<store::Table> table) { disk_.set_uncached_table(table); }
   // Delays each snapshot chunk that this member sends by `delay` for each byte.
   void set_chunk_byte_delay(Duration delay) { chunk_byte_delay_ = delay; }
-  // As release 0.4, this member then never asks to defer history.
-  void disable_history_deferral() { defers_history_ = false; }
   void corrupt_worker() { worker_.corrupt_memory(); }
   void kill_worker();
   void stall_worker(Duration duration);
@@ -88,14 +86,12 @@ class Machine final : private replica::Host {
   std::map<replica::Stage, EpochNumber> published_epochs_;
   bool has_lost_data_ = false;
   bool has_recovered_ = false;
-  bool defers_history_ = true;
   bool is_copy_ = false;  // Until the first sync.
 
   // Reset by a crash.
   struct Process {
     std::vector<std::function<void(replica::Node&)>> inputs;
     Duration step_time{};
-    bool is_previous_release = false;
     bool is_paused = false;
     bool has_storage_failed = false;
     bool is_step_scheduled = false;

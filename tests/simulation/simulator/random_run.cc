@@ -32,7 +32,6 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
     if (paxos.recovery_timeout < 1s) options.settings.history_deferral_delay = 0s;
     if (paxos.max_message_bytes == 500) options.settings.max_unpublished_writes = 5;
   }
-  options.previous_release_probability = scheduler.draw_element<double>({0, 0, 0, 0.3});
   if (seed >= kFirstSeedThatTrimsResults) options.settings.retention.result_count = 100;
   return options;
 }

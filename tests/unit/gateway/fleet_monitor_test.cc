@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "feed/name_hash.h"
-#include "feed/release.h"
 #include "map/keys.h"
+#include "protocol/release.h"
 #include "records/record_set.h"
 
 namespace clustermap::gateway {
@@ -19,7 +19,7 @@ class FleetMonitorTest : public testing::Test {
     answer.add_agent_hashes(feed::hash_name("host"));
     pb::FleetStatus::Relay& relay = *answer.mutable_fleet_status()->add_relays();
     relay.set_name_hash(feed::hash_name("edge"));
-    relay.set_release(std::string(feed::get_release()));
+    relay.set_release(std::string(get_release()));
     relay.set_certificate_day_count(1000);
     run_polls(0, 3);
   }

@@ -242,10 +242,10 @@ TEST_F(InvokerTest, ActivationChecksTheMapWithTheNewModuleOnly) {
 
 TEST_F(InvokerTest, RefusesAnUnsupportedModule) {
   std::string wasm(get_embedded_module().wasm);
-  wasm.replace(wasm.find("host_v3"), 7, "host_v4");
+  wasm.replace(wasm.find("host_v4"), 7, "host_v5");
   const Outcome result = apply_kind(pb::Command::ACTIVATE_MODULE, wasm);
   EXPECT_EQ(result.error().code(), "unsupported_module");
-  EXPECT_THAT(result.error().message(), HasSubstr("needs the host interface host_v4"));
+  EXPECT_THAT(result.error().message(), HasSubstr("needs the host interface host_v5"));
   for (const std::string& body : {std::string("text"), wasm.substr(0, 8), wasm.substr(0, 1000)}) {
     EXPECT_EQ(apply_kind(pb::Command::ACTIVATE_MODULE, body).error().code(), "unsupported_module");
   }
@@ -275,29 +275,36 @@ TEST_F(InvokerTest, TheBudgetStopsADefectiveModuleAndCountsUninstalledWrites) {
   EXPECT_EQ(apply_script("put t/b new").verdict(), Outcome::OK);
 }
 
-// The module calls nothing that host_v1 lacks, so renaming its imports gives a module of that version.
+// The module calls nothing that host_v3 lacks, so renaming its imports gives a module of that version.
+Outcome run_seeking_module(char version_digit, char format_digit) {
+  std::string wasm = os::read_file(WASM_DIRECTORY "/seeking/module.wasm");
+  for (size_t offset = 0; (offset = wasm.find("host_v4", offset)) != std::string::npos; ++offset) {
+    wasm[offset + 6] = version_digit;
+  }
+  wasm[wasm.find(abi::kRecordFormatExportPrefix) + std::strlen(abi::kRecordFormatExportPrefix)] = format_digit;
+  RecordSet committed = make_module_records(wasm);
+  pb::MapBudget budget;
+  budget.set_max_records(1);
+  committed.put_record(kMapBudgetKey, budget.SerializeAsString());
+  SpeculativeRecords records(committed);
+  return Invoker().run_invocation(records, make_invocation(pb::Invocation::APPLY, ""));
+}
+
 TEST(HostInterfaceTest, EachVersionKeepsItsPricesAndLimits) {
-  const auto run_module = [](char version_digit) {
-    std::string wasm = os::read_file(WASM_DIRECTORY "/seeking/module.wasm");
-    for (size_t offset = 0; (offset = wasm.find("host_v3", offset)) != std::string::npos; ++offset) {
-      wasm[offset + 6] = version_digit;
-    }
-    RecordSet committed = make_module_records(wasm);
-    pb::MapBudget budget;
-    budget.set_max_records(1);
-    committed.put_record(kMapBudgetKey, budget.SerializeAsString());
-    SpeculativeRecords records(committed);
-    return Invoker().run_invocation(records, make_invocation(pb::Invocation::APPLY, ""));
-  };
-  const Outcome first = run_module('1');
-  EXPECT_EQ(format_writes(first.writes()), "t/a=1;");
-  EXPECT_EQ(first.fuel_limit(), 2'000'000'000);
-  EXPECT_EQ(first.fuel_used(), 1 + 2 + 3 * 40);
-  for (const char version_digit : {'2', '3'}) {
-    const Outcome outcome = run_module(version_digit);
+  for (const char version_digit : {'3', '4'}) {
+    const Outcome outcome = run_seeking_module(version_digit, '4');
     EXPECT_EQ(outcome.error().code(), "limit_exceeded") << version_digit;
     EXPECT_EQ(outcome.fuel_limit(), 100'000'000) << version_digit;
     EXPECT_EQ(outcome.fuel_used(), 1 + 8 + 108 + 208 + 408) << version_digit;
+  }
+}
+
+TEST(HostInterfaceTest, TheModuleOfRelease04OrEarlierIsRefusedByName) {
+  for (const char version_digit : {'1', '2', '3'}) {
+    const pb::CommandError error = run_seeking_module(version_digit, version_digit).error();
+    EXPECT_EQ(error.code(), "unsupported_module");
+    EXPECT_THAT(error.message(), HasSubstr("release 0.4 or earlier"));
+    EXPECT_TRUE(error.retryable());
   }
 }
 

@@ -14,10 +14,8 @@ void append_epochs(TestStore& store, int count) {
   }
 }
 
-Status copy_snapshot(TestStore& source, TestStore& destination, bool may_defer_history = true,
-                     bool trims_gaps = false) {
+Status copy_snapshot(TestStore& source, TestStore& destination, bool may_defer_history = true) {
   TransferSender sender(kRequiredResultCount);
-  sender.set_trims_gaps(trims_gaps);
   TransferReceiver receiver(destination->get_state(), 1);
   while (true) {
     pb::TransferRequest request = receiver.make_request();
@@ -172,16 +170,6 @@ TEST_F(DeferredHistoryTest, FullSnapshotHasWrittenAndUnwrittenArchiveRows) {
   TestStore empty;
   ASSERT_TRUE(copy_snapshot(source, empty, /*may_defer_history=*/false));
   expect_all_request_ids(empty);
-}
-
-TEST_F(DeferredHistoryTest, SenderTrimsItsGapsOnlyIfTheReceiverGetsEveryResult) {
-  TestStore lagging;
-  append_epochs(lagging, 7);
-  EXPECT_FALSE(copy_snapshot(destination, lagging, /*may_defer_history=*/false, /*trims_gaps=*/true));
-  append_epochs(lagging, 1);
-  EXPECT_FALSE(copy_snapshot(destination, lagging, /*may_defer_history=*/false));
-  ASSERT_TRUE(copy_snapshot(destination, lagging, /*may_defer_history=*/false, /*trims_gaps=*/true));
-  expect_all_request_ids(lagging);
 }
 
 TEST_F(DeferredHistoryTest, ResultsThatAreTrimmedInAGapComeFromTheArchive) {

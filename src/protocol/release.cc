@@ -1,8 +1,8 @@
-#include "feed/release.h"
+#include "protocol/release.h"
 
 #include <cstring>
 
-namespace clustermap::feed {
+namespace clustermap {
 
 std::string_view get_release() { return CLUSTERMAP_VERSION; }
 
@@ -10,4 +10,4 @@ bool is_earlier_release(const std::string& release, const std::string& other_rel
   return strverscmp(release.c_str(), other_release.c_str()) < 0;
 }
 
-}  // namespace clustermap::feed
+}  // namespace clustermap

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+// What a program declares about itself. Code that depends on what a peer can do tests a capability. A module's hash
+// says nothing about either.
+namespace clustermap {
+
+// That of this program, such as "0.6.0".
+std::string_view get_release();
+// An empty release precedes all others.
+bool is_earlier_release(const std::string& release, const std::string& other_release);
+
+// The bits of MemberStatus.capabilities. They never change.
+enum Capability : uint64_t {
+  kForwardsIndirectMessages = 1 << 0,
+  kChecksOrderConditions = 1 << 1,
+  kChecksAdminTokens = 1 << 2,  // Its workers obey Command.requires_admin_token.
+  kDefersHistory = 1 << 3,
+  kReadsCommandTraits = 1 << 4,
+};
+
+// A member refuses a peer that lacks one of these, so no other code tests them.
+inline constexpr uint64_t kRequiredCapabilities =
+    kForwardsIndirectMessages | kChecksOrderConditions | kChecksAdminTokens | kDefersHistory;
+inline constexpr uint64_t kOwnCapabilities = kRequiredCapabilities | kReadsCommandTraits;
+
+}  // namespace clustermap
