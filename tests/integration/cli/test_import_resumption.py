@@ -209,7 +209,7 @@ def test_rerun_resumes_the_import_that_has_applied_its_first_batch(ctl, tmp_path
         ctl.run_command(f"import {write_commands(tmp_path, other_commands)} --batch-size 2", 4)
     else:
         (tmp_path / "token").write_text(create_token(ctl.cluster, prefix, "reader"))
-        ctl.run_command(f"import {write_commands(tmp_path, commands[:1])} --token-file {tmp_path / 'token'}", 3)
+        ctl.run_command(f"import {write_commands(tmp_path, commands[2:])} --token-file {tmp_path / 'token'}", 3)
     overwrite_attributes(ctl, prefix, 2)
     assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 2
     assert list_values(ctl, prefix) == ["later"] * 2

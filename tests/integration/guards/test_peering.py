@@ -5,7 +5,8 @@ import contextlib
 import pytest
 from jsonschema import Draft202012Validator
 
-from clustermap.peering import DaemonProcess, get_object_mapping, get_pg_mapping
+from clustermap.peering import DaemonProcess, Tombstone, get_object_mapping, get_pg_mapping, is_daemon_lost
+from clustermap.peering import list_tombstones
 from clustermap.records import ActingGroup, AliveGroup, select_records
 from clustermap.subscriber import Subscriber, SubscriptionError
 from harness import wait_until
@@ -220,3 +221,18 @@ def test_a_split_advances_by_itself_while_the_pool_is_reported_clean(create_clus
     epochs = [member.get(f"/v1/epochs/{number}").json for number in range(epoch, last_epoch + 1)]
     pools = [change["item"] for item in epochs for change in item["changes"] if change["kind"] == "pool"]
     assert [pool.get("placement_pg_count") for pool in pools] == [2, 3, 4, None]
+
+
+def test_library_takes_a_removed_daemon_for_lost_only_after_a_declaration(create_cluster):
+    with Daemons(create_cluster(member_count=1)) as daemons:
+        del daemons.subscribers[1:]
+        [subscriber] = daemons.subscribers
+        served_epoch = subscriber.state.epoch
+        commands = [{"type": "daemon.remove", "id": daemon_id} for daemon_id in (2, 3)]
+        epoch = daemons.apply_command({"type": "batch", "commands": commands, "force": True})
+        assert list_tombstones(subscriber) == [Tombstone(2, epoch, False), Tombstone(3, epoch, False)]
+        assert not any(is_daemon_lost(subscriber, daemon_id, served_epoch) for daemon_id in range(4))
+        daemons.apply_command({"type": "daemon.mark_lost", "id": 2, "force": True})
+        daemons.apply_command({"type": "daemon.release_disk", "id": 3, "force": True})
+        assert list_tombstones(subscriber) == [Tombstone(2, epoch, True)]
+        assert [is_daemon_lost(subscriber, daemon_id, served_epoch) for daemon_id in (1, 2, 3)] == [False, True, True]

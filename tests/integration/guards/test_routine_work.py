@@ -121,7 +121,9 @@ def test_host_is_added_and_drained_in_steps(ctl):
     assert "step 2 of" in run_runbook(ctl, "add-capacity", slice(1, 2), weight=2).stderr
     assert list_weights(ctl, "--host host201") == [2, 2, 2] and count_pgs(ctl)[4000] > 0
 
-    run_runbook(ctl, "drain", host="host201")
+    run_runbook(ctl, "drain", slice(0, 2), host="host201")
+    # These daemons have never booted.
+    assert "no tombstone" in run_runbook(ctl, "drain", slice(2, 3), exit_code=2, host="host201").stderr
     assert list_weights(ctl, "--host host201") == []
     # Each small step would pass the guards.
     assert "unsafe_change" in ctl.run_command("daemon drain 0-11 --step 1 --yes", 4).stderr

@@ -198,9 +198,9 @@ def test_disk_that_the_quorum_needs_is_not_replaced(site):
 
     wait_until(has_bare_majority, "a quorum of three members")
     with pytest.raises(subprocess.CalledProcessError):
-        site.run_runbook("replace-disk", slice(1, 2), host=site.hosts[3])
+        site.run_runbook("replace-disk", slice(2, 3), host=site.hosts[3])
     assert (site.get_state_directory(site.hosts[3]) / "pid").exists()
-    site.run_runbook("replace-disk", slice(1, 2), host=site.hosts[4])
+    site.run_runbook("replace-disk", slice(2, 3), host=site.hosts[4])
 
 
 def test_disks_are_replaced(site):
@@ -208,7 +208,8 @@ def test_disks_are_replaced(site):
     site.run_clustermapctl("daemon create 17 --host h --rack r --weight 1")
     # The runbook that added the daemon has left this file.
     site.run_clustermapctl("key generate daemon-17.pem")
-    site.run_runbook("replace-disk", slice(0, -1), host=site.hosts[3])
+    site.run_runbook("replace-disk", slice(0, 1))
+    site.run_runbook("replace-disk", slice(2, -1), host=site.hosts[3])
     site.run_script(f"ssh {site.hosts[3]} 'reboot_host && ! systemctl is-active --quiet clustermap-member'")
     site.erase_disk(3).mkdir()
     site.run_runbook("replace-disk", slice(-1, None), host=site.hosts[3])
