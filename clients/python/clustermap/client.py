@@ -141,6 +141,9 @@ class Client(Transport):
     def get_upgrade(self) -> responses.Upgrade:
         return cast(responses.Upgrade, self.read_json("/v1/upgrade"))
 
+    def get_restore(self) -> responses.Restore:
+        return cast(responses.Restore, self.read_json("/v1/restore"))
+
     def get_epoch(self, epoch: int) -> responses.Epoch:
         return cast(responses.Epoch, self.read_json(f"/v1/epochs/{epoch}"))
 
@@ -241,6 +244,19 @@ class Client(Transport):
     def finalize_upgrade(self, request_id: str | None = None, *, rollback: bool = False) -> Result:
         body = {"rollback": True} if rollback else {}
         return cast(Result, self.send_write("POST", "/v1/upgrade/finalize", body, request_id))
+
+    def finish_restore(
+        self,
+        request_id: str | None = None,
+        *,
+        discard_through: int | None = None,
+        incomplete: Literal["loss_accepted", "keys_removed"] | None = None,
+        force: bool | None = None,
+    ) -> Result:
+        """If a decision is missing, raises RefusedError whose `field` names the argument."""
+        fields = {"discard_through": discard_through, "incomplete": incomplete, "force": force}
+        body = {name: value for name, value in fields.items() if value is not None}
+        return cast(Result, self.send_write("POST", "/v1/restore/finish", body, request_id))
 
     def set_budget(
         self, max_records: int | None = None, max_bytes: int | None = None, request_id: str | None = None

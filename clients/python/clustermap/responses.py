@@ -474,6 +474,11 @@ class MemberStatus(TypedDict):
     offered_module: str | None
 
 
+class Generation(TypedDict):
+    number: int
+    id: str
+
+
 class Status(State):
     member_id: int
     leader_id: int | None
@@ -484,7 +489,42 @@ class Status(State):
     health: list[HealthWarning]
     restart_counts: dict[str, int]
     ballot: int
+    generation: NotRequired[Generation | None]
     cluster_id: NotRequired[str]
+
+
+class RestoreSource(TypedDict):
+    generation: Generation | None
+    epoch: int
+    time_ms: int
+
+
+class RestoreConflict(TypedDict):
+    subscriber: str
+    host: str
+    is_known: bool
+    generation: Generation | None
+    epoch: int
+
+
+class RestoreStep(TypedDict):
+    command: str
+    effect: str
+
+
+class Restore(State):
+    generation: Generation | None
+    restoring: bool
+    summary: str
+    source: NotRequired[RestoreSource]
+    outcome: NotRequired[Literal["pending", "complete", "loss_accepted", "keys_removed"]]
+    complete: NotRequired[bool]
+    up_daemon_count: NotRequired[int]
+    missing_daemon_count: NotRequired[int]
+    missing_daemons: NotRequired[list[int]]
+    conflicts: NotRequired[list[RestoreConflict]]
+    steps: list[RestoreStep]
+    next_command: str | None
 
 
 class Budget(State):

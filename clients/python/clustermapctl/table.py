@@ -9,7 +9,7 @@ from typing import Any
 from clustermapctl import arguments as shared
 from clustermapctl import bulk_import, completion, epochs, faults, keys, readiness, reads, record_history, undo
 from clustermapctl import values, views, writes
-from clustermapctl import maintenance, selection, steps
+from clustermapctl import maintenance, restore, selection, steps
 from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
 from clustermapctl.operation import Argument, Invocation, Operation
@@ -293,6 +293,7 @@ _HISTORY = [
 ]
 
 _SERVICE = [
+    *restore.OPERATIONS,
     _define_read(
         "member wait", "Wait until every member is ready and the subscribers have reconnected", "/v1/status",
         Argument(
@@ -360,6 +361,6 @@ OPERATIONS = {
 _LISTED_NOUNS = [name.removesuffix(" list") for name in OPERATIONS if name.endswith(" list")]
 NOUN_ALIASES = {f"{noun}s": noun for noun in _LISTED_NOUNS} | {"audit": "command", "batch": "command submit"}
 DEFAULT_VERBS = dict.fromkeys(_LISTED_NOUNS, "list") | {"budget": "show"}
-DEFAULT_VERBS |= {"placement": "show", "barrier": "wait", "upgrade": "status"}
+DEFAULT_VERBS |= {"placement": "show", "barrier": "wait", "upgrade": "status", "restore": "status"}
 # A noun has at most one verb of each group.
 VERB_SYNONYMS = [("list", "ls"), ("show", "get", "status"), ("create", "add"), ("remove", "delete", "rm")]

@@ -38,6 +38,8 @@ std::vector<Route> make_routes() {
       {"POST /v1/budget", kAdmin, handle_set_budget},
       {"GET /v1/upgrade", kToken, handle_get_upgrade},
       {"POST /v1/upgrade/finalize", kAdmin, handle_finalize_upgrade},
+      {"GET /v1/restore", kToken, handle_get_restore},
+      {"POST /v1/restore/finish", kAdmin, handle_finish_restore},
       {"POST /v1/members", kAdmin, handle_add_member},
       {"POST /v1/members/{id}", kAdmin, handle_update_member},
       {"DELETE /v1/members/{id}", kAdmin, handle_remove_member},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/generation.h"
 #include "gateway/http/router.h"
 #include "gateway/http/target.h"
 #include "gateway/responses.h"
@@ -29,6 +30,11 @@ pb::ReplicaRequest make_epochs_request(EpochNumber first_epoch, uint32_t limit);
 Response make_trimmed_response(EpochNumber epoch, EpochNumber oldest_epoch);
 // Returns a list response: `state_fields`, `items`, and `next_cursor`, which is null if `next_index` is 0.
 Json make_page(Json state_fields, Json::array_t items, uint64_t next_index);
+
+// restore.cc
+RouteHandler handle_get_restore, handle_finish_restore;
+// Null for a map without a generation.
+Json describe_generation(const Generation& generation);
 
 // faults.cc
 RouteHandler handle_list_faults, handle_get_fault, handle_get_fault_bundle;

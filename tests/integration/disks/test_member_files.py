@@ -14,7 +14,6 @@ from harness.replica_connection import (
     create_daemons,
     list_daemon_ids,
     list_warning_codes,
-    read_replica_status,
     wait_for_warning,
 )
 
