@@ -1,6 +1,6 @@
 # An agent that was cut off for 7 days admitted nobody
 
-Status: current. Found by a model reading the journal and the manual.
+Status: replaced by [an expiry that fails closed](expiry-fails-closed.md). Found by a model reading the journal and the manual.
 
 ## Symptom
 

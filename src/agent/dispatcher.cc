@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "feed/access_query.h"
 #include "protocol/revocations.h"
 
 namespace clustermap::agent {
@@ -59,6 +60,9 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
       if (!subscriber.offered_epoch) return Error{ErrorCode::kMalformed, "generation_mapped answers no generation"};
       subscriber.mapped_epoch = *std::exchange(subscriber.offered_epoch, std::nullopt);
       report_held_epoch(id, subscriber);
+      break;
+    case pb::AttachmentRequest::kGetGeneration:
+      subscriber.transfer = Transfer::kRequested;
       break;
     case pb::AttachmentRequest::kEpochNotifications:
       if (request.epoch_notifications()) {
@@ -179,7 +183,24 @@ void Dispatcher::handle_feed_start() {
     reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
     subscriber.reported_epoch = 0;
   }
-  if (!pending_admissions_.empty()) environment_.request_confirmation();
+  if (pending_admissions_.empty()) return;
+  environment_.request_confirmation();
+  // Their queries have ended with the previous feed.
+  for (auto& [id, admission] : pending_admissions_) admission.query_time.reset();
+  environment_.schedule_timer(environment_.get_time());
+}
+
+void Dispatcher::handle_verdict(const pb::AccessVerdict& verdict) {
+  const auto entry = pending_admissions_.find(verdict.id());
+  if (entry == pending_admissions_.end()) return;
+  entry->second.refusal = verdict.refusal();
+  decide_applications();
+}
+
+void Dispatcher::set_credential(const std::string& credential) {
+  if (std::exchange(credential_, credential) == credential) return;
+  for (auto& [id, subscriber] : subscribers_) subscriber.needs_credential = true;
+  send_all_pending_events();
 }
 
 void Dispatcher::handle_barrier(EpochNumber epoch) {
@@ -230,14 +251,16 @@ void Dispatcher::decide_applications() {
     const bool is_confirmed = confirmation_time_ >= hello_time ||
                               (confirmation_time_ >= application.opening_time && decide_admission(application, true));
     const feed::TimePoint deadline = std::max(hello_time + kAdmissionDelay, confirmation_time_ + feed::kMaxFreshAge);
-    if (!is_confirmed && now < deadline) {
-      environment_.schedule_timer(deadline);
+    if (!is_confirmed && now < deadline) environment_.schedule_timer(deadline);
+    if (!is_confirmed && (now < deadline || try_await_verdict(entry->first, entry->second))) {
       ++entry;
       continue;
     }
     const auto node = pending_admissions_.extract(entry++);
     const SubscriberId id = node.key();
-    const Result<SectionMask> sections = decide_admission(application, is_confirmed);
+    const std::string refusal = is_confirmed ? "" : node.mapped().refusal.value_or("");
+    const Result<SectionMask> sections =
+        refusal.empty() ? decide_admission(application, is_confirmed) : Error{ErrorCode::kUnavailable, refusal};
     if (!sections) {
       environment_.close_connection(id, sections.error());
       continue;
@@ -249,9 +272,28 @@ void Dispatcher::decide_applications() {
     Subscriber& subscriber =
         subscribers_[id] = {application.reader, application.connected_at_ms,
                             std::min(application.opening_time, hello_time), *sections, application.has_reliable_mark};
+    subscriber.requests_generations = application.requests_generations;
     reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
     send_pending_events(id, subscriber);
   }
+}
+
+bool Dispatcher::try_await_verdict(SubscriberId id, PendingAdmission& admission) {
+  if (admission.refusal) return false;
+  const feed::TimePoint now = environment_.get_time();
+  if (!admission.query_time) {
+    if (!environment_.is_connected() || !decide_admission(admission.application, /*is_confirmed=*/false)) return false;
+    admission.query_time = now;
+    const Reader& reader = admission.application.reader;
+    pb::SubscriberRequest request;
+    *request.mutable_access_query() =
+        feed::encode_access_query(reader.identity, epoch_->state.epoch, reader.agent_addresses);
+    request.mutable_access_query()->set_id(id);
+    environment_.send_request(std::move(request));
+  }
+  const feed::TimePoint deadline = *admission.query_time + feed::kAgentVerdictTimeout;
+  if (now < deadline) environment_.schedule_timer(deadline);
+  return now < deadline;
 }
 
 Result<SectionMask> Dispatcher::decide_admission(const Application& application, bool is_confirmed) const {
@@ -320,9 +362,22 @@ void Dispatcher::disconnect_subscriber(SubscriberId id, const Error& reason) {
 }
 
 // One generation at a time is in transit, so a paused subscriber keeps at most two in memory.
+bool Dispatcher::try_transfer_generation(SubscriberId id, Subscriber& subscriber) {
+  if (subscriber.offered_epoch) return false;
+  if (subscriber.transfer == Transfer::kUnannounced) {
+    pb::AttachmentEvent event;
+    event.set_generation_ready(true);
+    if (environment_.try_send_event(id, event)) subscriber.transfer = Transfer::kAnnounced;
+  }
+  if (subscriber.transfer != Transfer::kRequested || !environment_.try_send_generation(id, subscriber.sections))
+    return false;
+  if (subscriber.requests_generations) subscriber.transfer = Transfer::kUnannounced;
+  return true;
+}
+
 void Dispatcher::send_pending_events(SubscriberId id, Subscriber& subscriber) {
   if (subscriber.needs_generation) {
-    const bool is_sent = !subscriber.offered_epoch && environment_.try_send_generation(id, subscriber.sections);
+    const bool is_sent = try_transfer_generation(id, subscriber);
     // A subscriber that must wait joins the set all the same, so that its fence is noticed.
     readers_.add_reader(id, subscriber.reader, is_sent ? subscriber.sections : 0);
     if (!is_sent) return;
@@ -341,6 +396,10 @@ void Dispatcher::send_pending_events(SubscriberId id, Subscriber& subscriber) {
     subscriber.needs_epoch_event = !environment_.try_send_event(id, make_epoch_event(nullptr, subscriber.sections));
   }
   pb::AttachmentEvent event;
+  if (subscriber.needs_credential) {
+    event.set_credential(credential_);
+    subscriber.needs_credential = !environment_.try_send_event(id, event);
+  }
   if (subscriber.needs_staleness_event) {
     event.set_staleness_changed(true);
     subscriber.needs_staleness_event = !environment_.try_send_event(id, event);

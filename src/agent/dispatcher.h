@@ -18,6 +18,7 @@ struct Application {
   std::string held_hash;  // May be empty.
   int64_t connected_at_ms = 0;
   feed::TimePoint opening_time = feed::TimePoint::max();  // The result of Dispatcher::handle_opening().
+  bool requests_generations = false;
   bool reads_split_buckets = true;
   bool has_reliable_mark = false;  // As in the hello.
 };
@@ -28,7 +29,8 @@ struct Application {
 // 2. A daemon is reported to hold an epoch only if it has mapped a generation that has that epoch.
 class Dispatcher {
  public:
-  // An admission waits this long for a read barrier. If the map is then stale, it is decided on that map.
+  // An admission waits this long for a read barrier. If the map is then stale, it is decided on that map and on a
+  // member's verdict.
   static constexpr feed::Duration kAdmissionDelay = std::chrono::seconds(1);
 
   Dispatcher(Environment& environment, std::string host);
@@ -48,6 +50,9 @@ class Dispatcher {
   void handle_epoch(const feed::VerifiedEpochPtr& epoch);
   void handle_confirmation(feed::TimePoint time);
   void handle_feed_start();
+  void handle_verdict(const pb::AccessVerdict& verdict);
+  // The subscribers get each new one, because they leave when the last has expired.
+  void set_credential(const std::string& credential);
   void handle_barrier(EpochNumber epoch);
   void request_beacon(DaemonId daemon_id);
   // Appends the proof of each attached daemon that has never held a later epoch than the agent.
@@ -62,7 +67,11 @@ class Dispatcher {
   struct PendingAdmission {
     Application application;
     feed::TimePoint hello_time;
+    std::optional<feed::TimePoint> query_time{};
+    std::optional<std::string> refusal{};  // Of the verdict.
   };
+
+  enum class Transfer : uint8_t { kUnannounced, kAnnounced, kRequested };
 
   struct Subscriber {
     Reader reader;
@@ -70,7 +79,9 @@ class Dispatcher {
     feed::TimePoint opening_time{};
     SectionMask sections = 0;
     bool has_reliable_mark = false;
+    bool requests_generations = false;
     bool needs_generation = true;
+    Transfer transfer = Transfer::kRequested;  // Of the next generation. The hello requests the first.
     // While a generation is unanswered: the newest epoch at the time at which it was sent.
     std::optional<EpochNumber> offered_epoch{};
     EpochNumber mapped_epoch = 0;  // It is in the last generation that the subscriber has answered.
@@ -80,12 +91,15 @@ class Dispatcher {
     bool needs_staleness_event = false;
     bool needs_clock_event = false;
     bool needs_revocations = false;
+    bool needs_credential = false;
 
     bool is_on_current_generation() const { return !needs_generation && !offered_epoch; }
   };
 
   void remove_former_addresses();
   void decide_applications();
+  // Requests the verdict at the first call.
+  bool try_await_verdict(SubscriberId id, PendingAdmission& admission);
   Result<SectionMask> decide_admission(const Application& application, bool is_confirmed) const;
   Status check_held_epoch(const Application& application, bool is_confirmed) const;
   void reauthorize_subscribers(const SubscriberIds& ids, const RecordReader& records);
@@ -93,6 +107,7 @@ class Dispatcher {
   void leave_generation();
   void disconnect_subscriber(SubscriberId id, const Error& reason);
   void send_pending_events(SubscriberId id, Subscriber& subscriber);
+  bool try_transfer_generation(SubscriberId id, Subscriber& subscriber);
   void forward_notice(SubscriberId id, const Subscriber& subscriber, pb::DaemonNotice notice);
   void send_all_pending_events();
   void send_epoch_events();
@@ -102,6 +117,7 @@ class Dispatcher {
 
   Environment& environment_;
   std::string host_;
+  std::string credential_;
   std::vector<map::IpAddress> source_addresses_;  // The current one is last.
   feed::VerifiedEpochPtr epoch_;
   std::deque<Digest> recent_hashes_;  // Of consecutive epochs; the last is that of `epoch_`.

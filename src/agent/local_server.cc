@@ -189,6 +189,7 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
                             .opening_time = opening_time_,
                             .reads_split_buckets = message.reads_split_buckets(),
                             .has_reliable_mark = hello.has_reliable_mark()};
+    application.requests_generations = message.requests_generations();
     feed::decode_identity(hello, application.reader.identity);
     if (hello.has_daemon_id()) {
       pb::SessionProof& proof = application.reader.proof;

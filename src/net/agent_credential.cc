@@ -160,9 +160,9 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
   return credential.SerializeAsString();
 }
 
-Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
+Result<AgentClaims> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
                                             std::string_view cluster_id, const RecordReader& records,
-                                            int64_t unix_time_ms, bool accepts_expired) {
+                                            int64_t unix_time_ms) {
   const os::ForkBlocker fork_blocker;
   pb::AgentCredential credential;
   pb::AgentCredential::Claims claims;
@@ -179,10 +179,10 @@ Result<std::string> verify_agent_credential(std::string_view encoded_credential,
   if (claims.cluster_id() != cluster_id) {
     return make_credential_error(fmt::format("has cluster_id {:?}, not {:?}", claims.cluster_id(), cluster_id));
   }
-  if (!accepts_expired && claims.expires_at_ms() <= unix_time_ms) {
+  if (claims.expires_at_ms() <= unix_time_ms) {
     return make_credential_error(fmt::format("expired {} s ago", (unix_time_ms - claims.expires_at_ms()) / 1000));
   }
-  return claims.public_key();
+  return AgentClaims{claims.public_key(), claims.expires_at_ms()};
 }
 
 }  // namespace clustermap::net

@@ -21,9 +21,14 @@ inline constexpr std::chrono::hours kAgentCredentialRenewalInterval{1};
 std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id, std::string_view host,
                                    std::string_view public_key, int64_t unix_time_ms);
 
-// Returns the agent's public key, or `tls_error`. `records` and the deny list beside `ca_file` can revoke the issuer.
-Result<std::string> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
+struct AgentClaims {
+  std::string public_key;
+  int64_t expires_at_ms = 0;
+};
+
+// Returns `tls_error` for an invalid credential. `records` and the deny list beside `ca_file` can revoke the issuer.
+Result<AgentClaims> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
                                             std::string_view cluster_id, const RecordReader& records,
-                                            int64_t unix_time_ms, bool accepts_expired = false);
+                                            int64_t unix_time_ms);
 
 }  // namespace clustermap::net

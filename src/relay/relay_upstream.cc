@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "feed/access_query.h"
 #include "map/racks.h"
 #include "protocol/past_epoch.h"
 #include "relay/relay.h"
@@ -47,6 +48,9 @@ RelayUpstream::RelayUpstream(net::EventLoop& loop, const NodeConfig& config, std
   timeout_timer_.start_periodic(kTimeoutCheckInterval, [this] {
     finish_barriers();
     finish_epoch_reads();
+    while (!verdict_requests_.empty() && verdict_requests_.begin()->second.deadline <= os::BootClock::now()) {
+      finish_verdict_request(verdict_requests_.begin()->first, "");
+    }
   });
   metrics_timer_.start_periodic(kMetricsInterval, [this] {
     update_rack();
@@ -92,6 +96,7 @@ void RelayUpstream::handle_feed_start(const feed::FeedStart& start) {
   spdlog::info("feed_started relay={} cause={}", net::format_endpoint(start.relay), start.cause);
   last_disconnect_reason_.clear();
   publisher_.set_revocation(std::nullopt);
+  for (const auto& [id, request] : verdict_requests_) send_access_query(request.query);
   reports_ = {};
   listed_agent_hash_sum_ = 0;
   publisher_.get_sessions().visit_sessions(std::bind_front(&RelayUpstream::report_attachment, this));
@@ -118,6 +123,7 @@ void RelayUpstream::handle_relay_event(const pb::RelayEvent& event) {
     publisher_.request_agent_lists();
   }
   if (event.has_feed_path()) publisher_.set_feed_path(path_ = event.feed_path());
+  if (event.has_access_verdict()) finish_verdict_request(event.access_verdict().id(), event.access_verdict().refusal());
   if (event.has_agent_credential()) publisher_.handle_agent_credential(event.agent_credential());
 }
 
@@ -133,6 +139,25 @@ void RelayUpstream::finish_barriers() {
     barriers_.pop_front();
     on_done();
   }
+}
+
+bool RelayUpstream::try_request_verdict(const pb::AccessQuery& query, const VerdictHandler& on_done) {
+  if (!session_.is_connected()) return false;
+  VerdictRequest& request = verdict_requests_[++last_query_id_];
+  request = {query, os::BootClock::now() + feed::kRelayVerdictTimeout, on_done};
+  request.query.set_id(last_query_id_);
+  send_access_query(request.query);
+  return true;
+}
+
+void RelayUpstream::send_access_query(const pb::AccessQuery& query) {
+  pb::SubscriberRequest request;
+  *request.mutable_access_query() = query;
+  session_.send_request(std::move(request));
+}
+
+void RelayUpstream::finish_verdict_request(uint64_t query_id, const std::string& refusal) {
+  if (const auto entry = verdict_requests_.extract(query_id)) entry.mapped().on_done(refusal);
 }
 
 void RelayUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler on_done) {

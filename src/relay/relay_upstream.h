@@ -20,6 +20,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   bool is_stale() const override;
   MemberId get_member_id() const override { return path_.member_id(); }
   void wait_for_read_barrier(std::function<void()> on_done) override;
+  bool try_request_verdict(const pb::AccessQuery& query, const VerdictHandler& on_done) override;
   void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
 
   void report_attachment(const feed::SessionRecord& session) override;
@@ -34,6 +35,11 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   struct Barrier {
     feed::TimePoint start_time;
     std::function<void()> on_done;
+  };
+  struct VerdictRequest {
+    pb::AccessQuery query;
+    feed::TimePoint deadline;
+    VerdictHandler on_done;
   };
   struct EpochRead {
     pb::HistoryQuery query;
@@ -54,6 +60,8 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void update_rack();
   void finish_barriers();
   void finish_epoch_reads();
+  void send_access_query(const pb::AccessQuery& query);
+  void finish_verdict_request(uint64_t query_id, const std::string& refusal);
   // Returns the batch to extend, which is then sent soon.
   feed::ReportBatch& open_batch();
   void report_metrics();
@@ -70,6 +78,8 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   std::string last_disconnect_reason_;
   std::deque<Barrier> barriers_;
   std::list<EpochRead> epoch_reads_;
+  std::map<uint64_t, VerdictRequest> verdict_requests_;  // By the query's id, and so by deadline.
+  uint64_t last_query_id_ = 0;
   feed::ReportBatch reports_;
   feed::TimePoint agent_list_end_time_;  // Until then, the upstream wants to know the agents.
   uint64_t listed_agent_hash_sum_ = 0;   // Of the list that the upstream has.

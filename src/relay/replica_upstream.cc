@@ -89,6 +89,13 @@ void ReplicaUpstream::send_read_barrier() {
   });
 }
 
+// Unlike wait_for_read_barrier(), this does not wait for the canary.
+bool ReplicaUpstream::try_request_verdict(const pb::AccessQuery& /*query*/, const VerdictHandler& on_done) {
+  if (!replica_.get_status().quorum()) return false;
+  replica_.wait_for_read_barrier([on_done](bool /*is_current*/) { on_done(""); });
+  return true;
+}
+
 void ReplicaUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler on_done) {
   pb::ReplicaRequest request;
   *request.mutable_get_epochs() = query;

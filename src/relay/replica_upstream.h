@@ -23,6 +23,7 @@ class ReplicaUpstream final : public feed::Upstream {
   EpochNumber get_lost_epoch() const override { return replica_.get_status().lost_epoch(); }
   MemberId get_member_id() const override { return replica_.get_status().member_id(); }
   void wait_for_read_barrier(std::function<void()> on_done) override;
+  bool try_request_verdict(const pb::AccessQuery& query, const VerdictHandler& on_done) override;
   void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
 
   void report_attachment(const feed::SessionRecord& session) override { report_instance(session.identity); }

@@ -262,10 +262,6 @@ AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
   return {contents.epoch, contents.hash, records, is_mark_reliable()};
 }
 
-bool Subscription::is_cut_off() const {
-  return !options_.allows_direct_connection || (direct_ && has_failed_directly_ && !is_connected());
-}
-
 // A relay that lags, or whose member was removed, has an earlier list.
 void Subscription::handle_revocations(const pb::Revocations& revocations) {
   if (revocations.epoch() <= revocations_.epoch()) return;
@@ -282,11 +278,6 @@ bool Subscription::handle_permitted_sections(SectionMask sections, EpochNumber r
   grant_epoch_ = relay_epoch;
   schedule_direct_connection({}, sections);
   return true;
-}
-
-void Subscription::handle_direct_failure(const Error& error, EpochNumber epoch) {
-  has_failed_directly_ = !is_denial(error.code);
-  record_failure(error, epoch);
 }
 
 Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) {
@@ -391,7 +382,6 @@ void Subscription::connect_directly(SectionMask sections) {
   }
   set_state(SourceState::kAwaitingFallback);
   if (cache_) cache_->store_permitted_sections(options_.sections == kPublishedSections ? sections : kUnknownSections);
-  has_failed_directly_ = false;
   direct_ = std::make_unique<DirectConnection>(static_cast<DirectConnection::Owner&>(*this), poller_, config_, options_,
                                                sections, get_map(), cache_.get(), index_guard_.get());
   set_state(SourceState::kDirect);

@@ -104,13 +104,12 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void handle_disconnect(const Error& error) override;
   void handle_history_page(const pb::HistoryPage& page) override;
 
-  bool is_cut_off() const override;
   void handle_revocations(const pb::Revocations& revocations) override;
   const RecordSet& get_revocations() const override { return revoked_records_; }
 
   void handle_direct_map(const ClusterMap& map) override { past_maps_.record_map(map); }
   void handle_direct_change() override { publish_state(); }
-  void handle_direct_failure(const Error& error, EpochNumber epoch) override;
+  void handle_direct_failure(const Error& error, EpochNumber epoch) override { record_failure(error, epoch); }
   bool handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) override;
   // Returns true if nothing would notice that an epoch is read late.
   bool check_idleness() override;
@@ -165,7 +164,6 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   // Used while the map lacks the topology section.
   pb::Revocations revocations_;
   RecordSet revoked_records_;
-  bool has_failed_directly_ = false;  // The last failure of `direct_` was no denial.
   Failure failure_;
   std::atomic<bool> is_denied_ = false;
   EpochNumber denial_epoch_ = 0;  // The latest in which the current denial is known to hold, or 0.

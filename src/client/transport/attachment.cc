@@ -1,7 +1,6 @@
 #include "client/transport/attachment.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <random>
@@ -10,7 +9,6 @@
 #include "base/features.h"
 #include "client/index/code_hash.h"
 #include "feed/notice_age.h"
-#include "net/agent_credential.h"
 #include "protocol/agent_handshake.h"
 
 namespace clustermap::client {
@@ -29,22 +27,8 @@ struct PingTiming {
 constexpr PingTiming kPingTiming{feed::kMaxFreshAge, 2s};
 // An agent renews its confirmation at an age of 1.25 s, and peers report a daemon that lags for 3 s.
 constexpr PingTiming kEarlyPingTiming{1500ms, 700ms};
-// Added to the age of a store whose agent has an expired credential, so that it never counts as fresh.
-constexpr feed::Duration kExpiredCredentialAge = 24h;
 // A slower exchange of clock readings is repeated, because the store would look older than it is.
 constexpr feed::Duration kMaxClockError = 50ms;
-
-bool is_writable_only_by_owner(const struct stat& status) { return (status.st_mode & (S_IWGRP | S_IWOTH)) == 0; }
-
-// Whether only root, this user, or the user to whom root has given the directory can have created `socket_path`.
-bool is_in_protected_directory(const std::filesystem::path& socket_path) {
-  std::error_code error;
-  const std::filesystem::path directory = std::filesystem::canonical(socket_path, error).parent_path();
-  struct stat status = {};
-  if (error || stat(directory.c_str(), &status) != 0 || !is_writable_only_by_owner(status)) return false;
-  if (status.st_uid == 0 || status.st_uid == geteuid()) return true;
-  return stat(directory.parent_path().c_str(), &status) == 0 && status.st_uid == 0 && is_writable_only_by_owner(status);
-}
 
 }  // namespace
 
@@ -63,10 +47,6 @@ Attachment::Attachment(net::Poller& poller, const ClientConfig& config, Attachme
       key_(options_.private_key),
       timer_(poller) {
   start_timer({}, [this] { connect_to_agent(); });
-}
-
-feed::Duration Attachment::get_clock_offset() const {
-  return link_.has_expired_credential ? link_.clock_offset - kExpiredCredentialAge : link_.clock_offset;
 }
 
 feed::TimePoint Attachment::get_confirmation_time() const {
@@ -145,6 +125,11 @@ Status Attachment::handle_frame(std::string_view payload) {
   if (event.has_indexed_epochs() && event.indexed_epochs().code_hash() == get_code_hash()) {
     link_.indexed_epochs = {event.indexed_epochs().first(), event.indexed_epochs().last()};
   }
+  if (event.has_generation_ready()) {
+    link_.needs_generation_request = true;
+    send_pending_requests();
+  }
+  if (event.has_credential()) link_.credential = event.credential();
   if (event.has_revocations()) listener_.handle_revocations(event.revocations());
   if (event.has_history_page()) handle_history_page(event.history_page());
   if (event.has_beacon_request()) {
@@ -191,26 +176,17 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
                              kAgentProtocolVersion)};
   }
   const AttachmentListener::HeldEpoch held = listener_.get_held_epoch();
-  const auto verify_credential = [&](bool accepts_expired) {
-    return net::verify_agent_credential(greeting.credential(), ca_file_, cluster_id_, held.records,
-                                        net::get_unix_time_ms(), accepts_expired);
-  };
-  Result<std::string> public_key = verify_credential(false);
-  // An agent that has been cut off cannot renew its credential. The key may have been withdrawn since, so the socket's
-  // directory must exclude other users.
-  if (!public_key && listener_.is_cut_off() && is_in_protected_directory(options_.socket_path)) {
-    link_.has_expired_credential = true;
-    public_key = verify_credential(true);
-  }
-  if (!public_key) return public_key.error();
+  link_.credential = greeting.credential();
+  if (Status status = verify_credential(); !status) return status;
   const std::string message = make_agent_greeting_message(link_.challenge, greeting.challenge(), link_.socket_id);
   if (greeting.challenge().size() != kAgentChallengeBytes ||
-      !net::verify_signature(*public_key, message, greeting.signature())) {
+      !net::verify_signature(link_.claims.public_key, message, greeting.signature())) {
     return Error{ErrorCode::kTlsError, "the greeting is not signed for this socket by the key in its credential"};
   }
   link_.challenge.clear();
 
   pb::AttachmentRequest::Hello hello;
+  hello.set_requests_generations(true);
   hello.set_source_address(options_.source_address);
   hello.set_reads_split_buckets(true);
   pb::SubscriberHello& subscriber = *hello.mutable_subscriber();
@@ -234,6 +210,18 @@ Status Attachment::handle_greeting(const pb::AttachmentEvent::Greeting& greeting
   signed_hello.set_signature(
       key_.sign_message(make_attachment_hello_message(greeting.challenge(), link_.socket_id, signed_hello.hello())));
   socket_->try_send_message(request);
+  return {};
+}
+
+// The expiry is never waived, because it is all that ends the authority of a removed agent's key.
+Status Attachment::verify_credential() {
+  Result<net::AgentClaims> claims = net::verify_agent_credential(
+      link_.credential, ca_file_, cluster_id_, listener_.get_held_epoch().records, net::get_unix_time_ms());
+  if (!claims) return claims.error();
+  if (is_connected() && claims->public_key != link_.claims.public_key) {
+    return Error{ErrorCode::kTlsError, "its renewed credential is for another key"};
+  }
+  link_.claims = *std::move(claims);
   return {};
 }
 
@@ -275,8 +263,8 @@ void Attachment::handle_history_page(const pb::HistoryPage& page) {
 void Attachment::check_agent() {
   const feed::TimePoint now = os::BootClock::now();
   const feed::TimePoint confirmation_time = get_confirmation_time();
-  if (link_.has_expired_credential && !feed::is_stale(confirmation_time, now - kExpiredCredentialAge)) {
-    return handle_close({ErrorCode::kTlsError, "its credential has expired, although it reaches the cluster"});
+  if (link_.claims.expires_at_ms <= net::get_unix_time_ms()) {
+    if (const Status status = verify_credential(); !status) return handle_close(status.error());
   }
   const PingTiming& timing = options_.leaves_hung_agent_early ? kEarlyPingTiming : kPingTiming;
   const bool is_suspect = confirmation_time <= now - timing.suspect_age;
@@ -290,7 +278,7 @@ void Attachment::check_agent() {
   }
   send_pending_requests();
   const bool is_waiting = is_suspect || link_.clock_request_time;
-  start_timer(is_waiting ? timing.timeout : confirmation_time + timing.suspect_age - now, [this] {
+  start_timer(is_waiting ? timing.timeout : std::min(confirmation_time, now) + timing.suspect_age - now, [this] {
     failure_count_ = 0;
     check_agent();
   });
@@ -303,6 +291,10 @@ void Attachment::send_pending_requests() {
   if (link_.needs_generation_answer) {
     request.set_generation_mapped(true);
     link_.needs_generation_answer = !socket_->try_send_message(request);
+  }
+  if (link_.needs_generation_request) {
+    request.set_get_generation(true);
+    link_.needs_generation_request = !socket_->try_send_message(request);
   }
   if (link_.needs_ping) {
     request.set_ping(true);

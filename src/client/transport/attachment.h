@@ -6,6 +6,7 @@
 #include "client/index/map_state.h"
 #include "config/config.h"
 #include "feed/freshness.h"
+#include "net/agent_credential.h"
 #include "net/ed25519.h"
 #include "net/local_socket.h"
 #include "os/close_on_fork.h"
@@ -62,8 +63,6 @@ class AttachmentListener {
   // `connection_failed` (there is no agent) or `timeout` (it hangs), leaves a direct connection possible.
   virtual void handle_disconnect(const Error& error) = 0;
   virtual void handle_revocations(const pb::Revocations& /*revocations*/) {}
-  // Whether the subscriber has no other source of a map, because it cannot reach the cluster.
-  virtual bool is_cut_off() const { return false; }
   // Answers request_history(). `page` is unverified.
   virtual void handle_history_page(const pb::HistoryPage& page) = 0;
 };
@@ -84,7 +83,7 @@ class Attachment final : net::LocalSocket::Owner {
   EpochNumber get_disconnect_epoch() const { return disconnect_epoch_; }
   // Added to a time of the agent, it gives a time of this process that is not later. Valid while is_connected(); it can
   // grow before a call of handle_store_change().
-  feed::Duration get_clock_offset() const;
+  feed::Duration get_clock_offset() const { return link_.clock_offset; }
   // Those that the agent had indexed with this library's code when it sent its latest history page.
   EpochRange get_indexed_epochs() const { return link_.indexed_epochs; }
   // On this process's clock; feed::kNeverConfirmed while disconnected.
@@ -106,6 +105,7 @@ class Attachment final : net::LocalSocket::Owner {
   void check_handshake();
   void report_disconnect(const Error& error);
   Status handle_greeting(const pb::AttachmentEvent::Greeting& greeting);
+  Status verify_credential();
   Status handle_generation(const pb::AttachmentEvent::Generation& generation);
   void handle_clock(int64_t agent_clock_ns);
   void handle_history_page(const pb::HistoryPage& page);
@@ -134,11 +134,13 @@ class Attachment final : net::LocalSocket::Owner {
     // A lower bound of this process's clock minus the agent's, which differ between time namespaces.
     feed::Duration clock_offset = feed::Duration::min();
     feed::Duration clock_error = feed::Duration::max();
-    bool has_expired_credential = false;
+    std::string credential{};   // The newest that the agent has sent. It is verified when the previous one expires.
+    net::AgentClaims claims{};  // Of the last credential that was verified.
     bool is_suspended = false;
     bool is_admitted = false;
     bool needs_ping = false;
     bool needs_generation_answer = false;
+    bool needs_generation_request = false;
     bool has_notifications = false;
     HistoryQuerySet requested_queries{};
     EpochRange indexed_epochs{};

@@ -35,7 +35,7 @@ void CredentialService::renew_credentials(TimePoint now) {
     std::erase_if(ids, [this](DownstreamId id) { return !context_.downstreams.contains(id); });
   }
   std::erase_if(requester_ids_, [](const auto& entry) { return entry.second.empty(); });
-  if (context_.upstream.is_stale()) return;
+  // Also without quorum: an agent whose credential has expired serves nobody.
   const TimePoint oldest_time = std::max(issuer_time_, now - net::kAgentCredentialRenewalInterval);
   int renewal_count = 0;
   for (Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {

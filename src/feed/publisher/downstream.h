@@ -56,6 +56,8 @@ struct Downstream {
   EpochNumber first_verified_epoch = 0;  // From this epoch on, what it holds is known to be the publisher's.
   size_t pending_past_epoch_count = 0;
   size_t pending_barrier_count = 0;
+  size_t pending_query_count = 0;
+  bool awaits_verdict = false;  // On its own admission.
   TimePoint greeting_time;
   TimePoint cursor_time;   // When it named its cached epoch.
   TimePoint request_time;  // Of its latest request of any kind.
@@ -99,6 +101,8 @@ struct Downstream {
   DeliveryState delivery;
 
   bool is_standby() const { return tier >= Tier::kMirrors; }
+  // A working downstream requests a confirmation before its last one is this old.
+  bool is_silent(TimePoint now) const { return now - request_time >= kMaxFreshAge; }
   bool is_mirror() const { return tier == Tier::kMirrors; }
 };
 

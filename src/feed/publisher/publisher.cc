@@ -4,6 +4,7 @@
 
 #include "base/generation.h"
 #include "base/revocation.h"
+#include "feed/access_query.h"
 #include "feed/publisher/hello.h"
 #include "feed/publisher/rack_report.h"
 #include "feed/rack_authority.h"
@@ -36,13 +37,10 @@ Tier get_active_tier(const Downstream& downstream) {
 
 // A fence or a revocation applies from its acknowledgement, also if the canary has not passed its epoch. The code is
 // retryable, because that epoch may be unconfirmed.
-Status check_withheld_access(const EpochState* withheld_state, const Downstream& downstream) {
+Status check_withheld_access(const EpochState* withheld_state, const Identity& identity) {
   if (withheld_state == nullptr) return {};
-  const Status status = authorize_identity(withheld_state->records, downstream.identity, downstream.sections);
-  // A change of the permitted sections applies to the epochs from that one on.
-  if (status || status.error().code == ErrorCode::kForbidden) return {};
-  return Error{ErrorCode::kUnavailable, fmt::format("in epoch {}, which the member's canary has not passed, {}",
-                                                    withheld_state->epoch, status.error().message)};
+  std::string refusal = find_access_refusal(*withheld_state, encode_access_query(identity, /*epoch=*/0));
+  return refusal.empty() ? Status() : Error{ErrorCode::kUnavailable, std::move(refusal)};
 }
 
 }  // namespace
@@ -104,6 +102,7 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
   if (request.has_confirmation_request()) return request_confirmation(downstream, request.confirmation_request());
   if (request.has_get_past_epoch()) return past_epochs_.request_epoch(downstream, request.get_past_epoch());
   if (request.has_get_history()) return past_epochs_.request_history(downstream, request.get_history());
+  if (request.has_access_query()) return handle_access_query(downstream, request.access_query());
   if (request.has_start_feed()) return start_feed(downstream, request.start_feed());
   if (request.has_mirror() && downstream.is_standby()) set_mirror(downstream, request.mirror());
   if (request.has_report()) return handle_report(downstream, request.report());
@@ -138,7 +137,7 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   if (!hello->standby()) set_cursor(downstream, hello->epoch(), hello->hash());
   // An agent or a relay may have come for the last epoch before a loss of quorum, and no fence applies to either.
   if (downstream.identity.is_forwarder() && is_stale() && authorize_downstream(downstream))
-    return admit_downstream(downstream);
+    return try_request_verdict(downstream) ? Status() : admit_downstream(downstream);
   pending_admissions_.push_back({downstream.id, downstream.hello_time});
   context_.upstream.wait_for_read_barrier(std::bind_front(&Publisher::finish_admission, this, downstream.id));
   return {};
@@ -146,7 +145,7 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
 
 void Publisher::finish_admission(DownstreamId id) {
   Downstream* downstream = context_.find_downstream(id, Phase::kAuthorizing);
-  if (downstream == nullptr) return;
+  if (downstream == nullptr || downstream->awaits_verdict || try_request_verdict(*downstream)) return;
   if (const Status status = admit_downstream(*downstream); !status) disconnect_downstream(*downstream, status.error());
 }
 
@@ -160,7 +159,7 @@ Status Publisher::admit_downstream(Downstream& downstream) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("the relay {}, and in its epoch {}", cause, status.error().message)};
   }
-  if (Status status = check_withheld_access(withheld_state, downstream); !status) return status;
+  if (Status status = check_withheld_access(withheld_state, downstream.identity); !status) return status;
   // A subscriber without a map may have seen the lost epoch before its restart.
   if (downstream.sent_epoch == 0 && history_.get_newest_epoch() < context_.upstream.get_lost_epoch()) {
     return Error{ErrorCode::kUnavailable, fmt::format("the member has lost epoch {} in a crash, and needs a quorum",

@@ -84,6 +84,9 @@ class Publisher {
   Status dispatch_request(Downstream& downstream, const pb::SubscriberRequest& request);
   Status handle_hello(Downstream& downstream, const pb::SubscriberRequest& request);
   void finish_admission(DownstreamId id);
+  // Returns true if the upstream's verdict will finish the admission.
+  bool try_request_verdict(Downstream& downstream);
+  Status handle_access_query(Downstream& downstream, const pb::AccessQuery& query);
   Status admit_downstream(Downstream& downstream);
   Status start_feed(Downstream& downstream, const pb::StartFeed& request);
   void set_mirror(Downstream& downstream, const pb::Mirror& request);

@@ -13,6 +13,7 @@ namespace clustermap::feed {
 class Upstream {
  public:
   using HistoryHandler = std::function<void(Result<pb::HistoryPage>)>;
+  using VerdictHandler = std::function<void(const std::string& refusal)>;
 
   virtual ~Upstream() = default;
 
@@ -31,6 +32,11 @@ class Upstream {
   virtual MemberId get_member_id() const = 0;
   // Calls `on_done` once get_confirmation_time() has reached the time of this call, or that has failed.
   virtual void wait_for_read_barrier(std::function<void()> on_done) = 0;
+  // Calls `on_done` with AccessVerdict.refusal, which is empty if get_state() and get_withheld_state() must decide.
+  // Returns false instead if no node with a newer epoch can be asked.
+  virtual bool try_request_verdict(const pb::AccessQuery& /*query*/, const VerdictHandler& /*on_done*/) {
+    return false;
+  }
   // Calls `on_done` exactly once.
   virtual void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) = 0;
 

@@ -10,7 +10,7 @@ import pytest
 from harness import wait_until
 from harness.agents import Host
 from harness.epochs import advance_epoch
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.known_issues import is_reached_within
 from harness.library import ClientError
 from harness.power_loss import requires_root
 
@@ -128,7 +128,6 @@ def test_agent_starts_on_a_full_cache_disk(cluster, full_disk):
 
 
 @requires_root
-@mark_known_issue("descriptors in the sockets of paused subscribers count against the agent's RLIMIT_NOFILE")
 def test_paused_subscribers_do_not_detach_a_running_one(cluster):
     with Host(cluster, "host0") as host:
         # The kernel counts descriptors in flight for each user, and exempts root.
@@ -147,5 +146,4 @@ def test_paused_subscribers_do_not_detach_a_running_one(cluster):
         running_reader = host.attach_client("vm")  # The last to get a generation.
         cluster.apply_command({"type": "client.revoke", "name": "revoked"})  # Starts a generation.
         running_reader.wait_for_epoch(advance_epoch(cluster))
-        is_detached = is_reached_within(lambda: not running_reader.call_method("get_status")["uses_agent"], 5)
-        check_promise(not is_detached, "the running subscriber has left the agent")
+        assert not is_reached_within(lambda: not running_reader.call_method("get_status")["uses_agent"], 5)

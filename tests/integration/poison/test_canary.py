@@ -8,7 +8,6 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
-from harness.known_issues import check_promise, mark_known_issue
 from harness.pools import create_pool, delete_pool, get_pool_id
 from harness.stability import expect_stable_cluster, restart_cluster
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
@@ -210,15 +209,44 @@ def test_a_fence_refuses_an_instance_before_the_canary_has_passed_it(create_clus
     wait_until(lambda: connect_instance("fenced", "disconnect").code == "blocklisted", "the final refusal")
 
 
-@mark_known_issue("an agent receives no withheld epoch, so it decides by the last good one")
-def test_a_fence_refuses_an_instance_at_an_agent_during_a_hold(cluster, host):
-    host.attach_client("other", program=READER)
-    create_pool(cluster, "unchecked.index.abort")
-    wait_for_hold(cluster, "p/pool/")
-    add_fence(cluster, "fenced")
-    reader = host.start_reader(client_name="other", instance_id="fenced", program=READER)
-    wait_until(lambda: reader.get_epoch() or reader.call_method("get_status")["is_denied"], "a map or a refusal")
-    check_promise(reader.get_epoch() == 0, "the agent admitted the fenced instance")
+@pytest.mark.parametrize("cause", ["pause", "hold"])
+def test_a_fence_refuses_an_instance_at_an_agent_and_a_relay_below_a_member(create_cluster, cause):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    relay = cluster.add_relay("top", rack="north")
+    relay.start()
+    credentials = grant_client(cluster, "direct")
+    with Host(cluster, "member-fed", "clustermapd-faults") as first_host, contextlib.ExitStack() as cleanup:
+        second_host = cleanup.enter_context(Host(cluster, "relay-fed", "clustermapd-faults"))
+        cluster.apply_command(
+            {"type": "agent.add", "host": "relay-fed", "public_key": second_host.agent.public_key, "rack": "north"}
+        )
+        hosts = [first_host, second_host]
+        readers = [host.attach_client(host.agent.host, program=READER) for host in hosts]
+        wait_until(lambda: cluster.members[0].get("/v1/agents").json["items"][1]["relay"] == "top", "the rack's relay")
+        if cause == "pause":
+            (process_id,) = cluster.members[0].find_process_ids("canary")
+            os.kill(process_id, signal.SIGSTOP)
+            cleanup.callback(os.kill, process_id, signal.SIGCONT)
+        else:
+            create_pool(cluster, "unchecked.index.abort")
+            wait_for_hold(cluster, "p/pool/")
+        for name in ("member-fed", "relay-fed", "direct"):
+            cluster.apply_command({"type": "blocklist.add", "client": name, "instance_id": "fenced"})
+
+        for host, reader in zip(hosts, readers):
+            options = {"client_name": host.agent.host, "program": READER}
+            fenced_reader = host.start_reader(instance_id="fenced", **options)
+            valid_reader = host.start_reader(instance_id="valid", **options)
+            valid_reader.wait_for_status(uses_agent=True, is_stale=True)
+            assert valid_reader.get_epoch() == reader.get_epoch()
+            wait_until(lambda: b"fenced of client" in host.agent.log_file.read_bytes(), "the agent's refusal")
+            assert fenced_reader.get_epoch() == 0
+
+        with contextlib.closing(send_hello(cluster, relay.subscriber_port, credentials, instance_id="fenced")) as link:
+            refusal = expect_event(link, "disconnect")
+            assert refusal.code == "unavailable" and "is blocklisted" in refusal.message
+        with contextlib.closing(send_hello(cluster, relay.subscriber_port, credentials, instance_id="valid")) as link:
+            expect_event(link, "heartbeat")
 
 
 def test_a_new_subscriber_gets_the_last_good_epoch_after_all_members_restart_in_a_hold(cluster, host):

@@ -7,12 +7,9 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
-from harness.cluster import REPOSITORY_DIRECTORY
 from harness.clustermapctl import Clustermapctl
 from harness.epochs import advance_epoch
 
-SHIFT_LIBRARY = REPOSITORY_DIRECTORY / "build/release/test-bin/libshifted_clock.so"
-IN_EIGHT_DAYS = ["env", f"LD_PRELOAD={SHIFT_LIBRARY}", f"CLOCK_SHIFT_SECONDS={8 * 86400}"]
 WITHOUT_TOPOLOGY = 6
 
 
@@ -30,29 +27,6 @@ def test_daemon_leaves_a_hung_agent_before_a_client_does(create_cluster):
         daemon.wait_for_epoch(advance_epoch(cluster))
         host.agent.send_signal(signal.SIGCONT)
         daemon.wait_until_attached()
-
-
-def test_expired_credential_serves_a_stale_map_only_to_a_cut_off_subscriber(create_cluster):
-    cluster = create_cluster(member_count=1)
-    with Host(cluster, "host0") as host:
-        observer = host.attach_client("vm")
-        epoch = observer.get_epoch()
-        host.start_reader(client_name="vm", command_prefix=IN_EIGHT_DAYS).wait_for_status(
-            uses_agent=False, is_stale=False
-        )
-        cluster.kill_nodes()
-        observer.wait_for_status(is_stale=True)
-
-        host.agent.directory.chmod(0o777)
-        reader = host.start_reader(client_name="vm", command_prefix=IN_EIGHT_DAYS)
-        wait_until(lambda: reader.call_method("get_status")["error_count"] > 3, "several attempts")
-        assert reader.get_epoch() == 0
-        host.agent.directory.chmod(0o755)
-        reader.wait_for_status(uses_agent=True, is_stale=True)
-        assert reader.get_epoch() >= epoch
-
-        cluster.members[0].start()
-        reader.wait_for_status(uses_agent=False, is_stale=False)
 
 
 @pytest.mark.parametrize("uses_agent", [True, False], ids=["attached", "direct"])

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "feed/access_query.h"
 #include "unit/agent/simulated_host.h"
 #include "unit/client/epoch_builder.h"
 
@@ -101,7 +102,9 @@ class RandomScenario : public Scenario {
     if (choice < 48) return host.dispatcher->handle_barrier(delivered_epoch->state.epoch);
     if (choice < 55) return host.advance_time(std::chrono::milliseconds(draw_number(3)));
     if (choice < 61 || host.processes.empty()) {
-      host.attach_process(make_application(draw_number(2) == 0, draw_number(kIdentityCount), 1 + draw_number(3)));
+      Application application = make_application(draw_number(2) == 0, draw_number(kIdentityCount), 1 + draw_number(3));
+      application.requests_generations = host.processes.size() % 2 == 0;
+      host.attach_process(application);
       return;
     }
     if (choice == 61) return draw_number(10) == 0 ? restart_agent() : host.dispatcher->handle_feed_start();
@@ -255,6 +258,52 @@ TEST(Dispatcher, DecidesOnAStaleMapWithoutDenying) {
   EXPECT_TRUE(scenario.host.receive_event(known_id));
   EXPECT_EQ(scenario.get_disconnect_code(unknown_id), ErrorCode::kUnavailable);
   EXPECT_EQ(scenario.get_disconnect_code(newer_id), ErrorCode::kUnavailable);
+}
+
+TEST(Dispatcher, AsksAMemberBeforeItAdmitsOnAStaleMap) {
+  Scenario scenario;
+  SimulatedHost& host = scenario.host;
+  host.has_relay = true;
+  scenario.builder.write_record(map::make_client_key(make_name(0)), std::nullopt);
+  scenario.commit_epoch();
+  for (uint32_t index = 0; index < 3; ++index) host.attach_process(make_application(false, index));
+  host.advance_time(feed::kMaxFreshAge);
+  ASSERT_EQ(host.access_queries.size(), 3);
+  for (const auto& [id, process] : host.processes) EXPECT_TRUE(process.socket.empty());
+
+  // The queries end with their feed, and the third gets no answer on the next one either.
+  host.access_queries.clear();
+  host.dispatcher->handle_feed_start();
+  host.advance_time(1us);
+  ASSERT_EQ(host.access_queries.size(), 3);
+  for (const pb::AccessQuery& query : {host.access_queries[0], host.access_queries[1]}) {
+    pb::AccessVerdict verdict;
+    verdict.set_id(query.id());
+    verdict.set_refusal(feed::find_access_refusal(scenario.undelivered_epochs.back()->state, query));
+    host.dispatcher->handle_verdict(verdict);
+  }
+  EXPECT_EQ(scenario.get_disconnect_code(1), ErrorCode::kUnavailable);
+  EXPECT_FALSE(host.receive_event(1));
+  EXPECT_TRUE(host.receive_event(2));
+  EXPECT_FALSE(host.receive_event(3));
+  host.advance_time(feed::kAgentVerdictTimeout);
+  EXPECT_TRUE(host.receive_event(3));
+}
+
+TEST(Dispatcher, SendsNoDescriptorsToAPausedSubscriber) {
+  Scenario scenario;
+  Application application = make_application(false, 0);
+  application.requests_generations = true;
+  const SubscriberId id = scenario.attach_and_map(application);
+  for (int count = 0; count < 3; ++count) {
+    scenario.host.compacts_next_epoch = true;
+    scenario.commit_epoch();
+    scenario.deliver_epoch();
+  }
+  const SimulatedHost::Process& process = scenario.host.processes.at(id);
+  EXPECT_EQ(process.received_mappings.size(), 1);
+  while (scenario.host.receive_event(id)) continue;
+  EXPECT_EQ(process.get_epoch(), scenario.delivered_epoch->state.epoch);
 }
 
 TEST(Dispatcher, RefusesAnEpochOfAnotherHistory) {

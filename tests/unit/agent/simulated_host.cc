@@ -30,6 +30,10 @@ bool SimulatedHost::receive_event(SubscriberId id) {
     pb::AttachmentRequest request;
     request.set_generation_mapped(true);
     send_request(id, request);
+  } else if (event.has_generation_ready()) {
+    pb::AttachmentRequest request;
+    request.set_get_generation(true);
+    send_request(id, request);
   } else if (event.has_epoch()) {
     EXPECT_EQ(mapping.generation, process.mapping.value().generation) << "the roots belong to another generation";
     const EpochNumber epoch = std::stoull(event.epoch().roots());
@@ -93,6 +97,7 @@ bool SimulatedHost::publish_epoch(const feed::VerifiedEpochPtr& epoch) {
 }
 
 void SimulatedHost::send_request(pb::SubscriberRequest request) {
+  if (request.has_access_query()) access_queries.push_back(request.access_query());
   for (const pb::DownstreamReport::HeldEpoch& entry : request.report().held_epochs()) {
     Process& process = processes.at(entry.id());
     EXPECT_LE(entry.epoch(), process.get_epoch());

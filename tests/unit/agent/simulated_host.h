@@ -53,6 +53,8 @@ class SimulatedHost final : Environment {
   std::optional<Dispatcher> dispatcher;
   std::map<SubscriberId, Process> processes;
   bool compacts_next_epoch = false;
+  bool has_relay = false;
+  std::vector<pb::AccessQuery> access_queries;
   std::optional<feed::TimePoint> confirmation_request_time;
   std::deque<pb::HistoryQuery> past_epoch_requests;
   size_t generation_count = 0;
@@ -69,6 +71,7 @@ class SimulatedHost final : Environment {
   bool publish_unsplit_buckets() override { return false; }
   std::string encode_roots() const override { return std::to_string((*generation_)->state.epoch); }
   void publish_confirmation(feed::TimePoint) override {}
+  bool is_connected() const override { return has_relay; }
   void request_confirmation() override { confirmation_request_time = now_; }
   void request_history(const pb::HistoryQuery& query) override { past_epoch_requests.push_back(query); }
   void send_request(pb::SubscriberRequest request) override;

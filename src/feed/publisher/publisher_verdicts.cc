@@ -1,0 +1,56 @@
+// The methods of Publisher that request and give the verdicts of feed/access_query.h.
+#include <fmt/format.h>
+
+#include "feed/access_query.h"
+#include "feed/publisher/publisher.h"
+
+namespace clustermap::feed {
+namespace {
+
+using Phase = Downstream::Phase;
+
+// An agent has fewer subscribers, and a relay's queries are answered within a round trip.
+constexpr size_t kMaxPendingQueryCount = 16'384;
+
+}  // namespace
+
+bool Publisher::try_request_verdict(Downstream& downstream) {
+  const bool is_member = context_.settings.relay_name.empty();
+  if (is_member || context_.upstream.get_confirmation_time() >= downstream.hello_time) return false;
+  if (!authorize_downstream(downstream)) return false;
+  const auto finish_admission = [this, id = downstream.id](const std::string& refusal) {
+    Downstream* applicant = context_.find_downstream(id, Phase::kAuthorizing);
+    if (applicant == nullptr) return;
+    const Status status = refusal.empty() ? admit_downstream(*applicant) : Error{ErrorCode::kUnavailable, refusal};
+    if (!status) disconnect_downstream(*applicant, status.error());
+  };
+  downstream.awaits_verdict = context_.upstream.try_request_verdict(
+      encode_access_query(downstream.identity, history_.get_newest_epoch()), finish_admission);
+  return downstream.awaits_verdict;
+}
+
+Status Publisher::handle_access_query(Downstream& downstream, const pb::AccessQuery& query) {
+  if (!downstream.identity.is_forwarder()) {
+    return Error{ErrorCode::kForbidden, "only an agent or a relay may send an access_query"};
+  }
+  if (++downstream.pending_query_count + downstream.control_frames.size() > kMaxPendingQueryCount) {
+    return Error{ErrorCode::kOverloaded,
+                 fmt::format("a connection may have at most {} unanswered access queries", kMaxPendingQueryCount)};
+  }
+  const auto send_verdict = [this, id = downstream.id, query](const std::string& upstream_refusal) {
+    Downstream* requester = context_.find_downstream(id, Phase::kAdmitted);
+    if (requester == nullptr) return;
+    --requester->pending_query_count;
+    const EpochState* withheld_state = context_.upstream.get_withheld_state();
+    const EpochState& state = withheld_state != nullptr ? *withheld_state : context_.upstream.get_state();
+    pb::RelayEvent event;
+    event.mutable_access_verdict()->set_id(query.id());
+    event.mutable_access_verdict()->set_refusal(upstream_refusal.empty() ? find_access_refusal(state, query)
+                                                                         : upstream_refusal);
+    distributor_.send_frame(*requester, encode_event(event));
+  };
+  if (!context_.upstream.try_request_verdict(query, send_verdict)) send_verdict("");
+  return {};
+}
+
+}  // namespace clustermap::feed
