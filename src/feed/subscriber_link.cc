@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "feed/notice_age.h"
+#include "feed/position_table.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
@@ -88,6 +89,7 @@ Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation,
                                            TimePoint now) {
   if (confirmation.clock_ns() != 0) relay_clock_offset_ = decode_clock_reading(confirmation.clock_ns()) - now;
   if (confirmation.nonce() == barrier_nonce_) barrier_nonce_ = 0;
+  is_relay_behind_ = confirmation.epoch() < request_epoch_;
   if (!confirmation.has_age_us() || confirmation.hash().empty()) return {};
   if (confirmation.nonce() > static_cast<uint64_t>(request_time_.time_since_epoch().count())) return {};
   const Duration age = std::chrono::microseconds(std::min<uint64_t>(confirmation.age_us(), 1ULL << 50));
@@ -131,6 +133,7 @@ pb::SubscriberRequest SubscriberLink::start_request(TimePoint barrier_time, cons
   pb::SubscriberRequest request;
   const uint64_t nonce = record_request(held, now);
   request.mutable_confirmation_request()->set_nonce(nonce);
+  if (is_relay_behind_) *request.mutable_confirmation_request()->mutable_position() = make_position(held);
   if (relay_clock_offset_)
     request.mutable_confirmation_request()->set_min_relay_clock_ns(encode_clock_reading(now + *relay_clock_offset_));
   if (needs_barrier(barrier_time) && (barrier_nonce_ == 0 || now >= barrier_request_time_ + kBarrierTimeout)) {

@@ -98,6 +98,7 @@ class SubscriberLink {
   Freshness freshness_;
   Phase phase_ = Phase::kConnecting;
   bool is_relay_stale_ = false;
+  bool is_relay_behind_ = false;  // At its last answer, it lacked the epoch that was held at the request.
   bool is_request_urgent_ = false;
   bool is_mirror_ = false;
   bool may_repeat_epochs_ = false;

@@ -123,6 +123,10 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
     case pb::PeerMessage::kReport:
       if (leader_) leader_->get_proposer().add_report(sender_id, std::move(*message.mutable_report()));
       return;
+    case pb::PeerMessage::kClaimLedger:
+      return claim_judge_.merge_ledger(message.claim_ledger());
+    case pb::PeerMessage::kEndsListening:
+      return core_->end_listening();
     case pb::PeerMessage::kForward:
       return handle_forward(sender_id, std::move(*message.mutable_forward()));
     case pb::PeerMessage::kForwardReply:
@@ -262,7 +266,28 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
   handle_core_effects();
 }
 
+Status Node::overrule_subscriber(const std::string& subscriber) {
+  if (storage_failure_) {
+    return Error{ErrorCode::kUnavailable, fmt::format("member {} cannot write its store", options_.member_id)};
+  }
+  return claim_judge_.overrule_subscriber(subscriber);
+}
+
+void Node::end_listening() {
+  core_->end_listening();
+  pb::PeerMessage message;
+  message.set_ends_listening(true);
+  for (const pb::PaxosMember& peer : core_->get_peers()) host_.send_to_peer(peer.id(), message);
+}
+
+void Node::judge_claims() {
+  if (storage_failure_) return;
+  claim_judge_.judge_claims();
+  core_->set_recovery_blocked(claim_judge_.get_contradicted_claim().has_value());
+}
+
 void Node::flush_effects() {
+  judge_claims();
   update_leader();
   check_request_lookups();
   if (get_leader_id() != 0) last_leader_time_ = context_.now;
@@ -351,18 +376,25 @@ void Node::handle_core_effects() {
   drop_truncated_commands();
   for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry, effects.messages);
   send_messages(effects.messages);
-  if (effects.confirmed_read_ticket) {
-    chosen_seal_announcer_.confirm_barriers(*effects.confirmed_read_ticket);
-    synced_seal_announcer_.confirm_barriers(*effects.confirmed_read_ticket);
-  }
+  confirm_barriers(effects);
   if (effects.snapshot_source_id) snapshots_.start_download(*effects.snapshot_source_id);
 
   add_accepted_entries();
   if (core_->get_state() != paxos::State::kLeader || !core_->is_ballot_established()) return;
   // It would take the retry of an applied command for a new one.
   if (lacks_request_ids()) return transfer_to_complete_member();
+  if (!leader_ && claim_judge_.delays_service()) return;
   if (!leader_) leader_.emplace(context_, std::bind_front(&Node::send_forward_reply, this));
   leader_->get_proposer().finish_renewal();
+}
+
+void Node::confirm_barriers(const paxos::Effects& effects) {
+  if (effects.confirmed_log_ticket) claim_judge_.confirm_barriers(*effects.confirmed_log_ticket);
+  if (effects.confirmed_read_ticket) delayed_read_ticket_ = effects.confirmed_read_ticket;
+  if (!delayed_read_ticket_ || claim_judge_.delays_service()) return;
+  chosen_seal_announcer_.confirm_barriers(*delayed_read_ticket_);
+  synced_seal_announcer_.confirm_barriers(*delayed_read_ticket_);
+  delayed_read_ticket_.reset();
 }
 
 void Node::transfer_to_complete_member() {
@@ -445,6 +477,7 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
 }
 
 void Node::add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update) {
+  claim_judge_.compare_sealed_epoch();
   buffer_.request_sync(store::Sync::kImmediate);
   chosen_seal_announcer_.add_sealed_state(buffer_.get_open_sequence(), update);
   synced_seal_announcer_.add_sealed_state(buffer_.get_open_sequence(), update);
@@ -487,7 +520,7 @@ void Node::report_results() {
 }
 
 void Node::update_quorum() {
-  if (storage_failure_ || !core_->has_quorum()) {
+  if (storage_failure_ || !core_->has_quorum() || claim_judge_.delays_service()) {
     quorum_seal_count_.reset();
   } else if (!quorum_seal_count_) {
     quorum_seal_count_ = store_.get_state().seal_count();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/claim_judge.h"
 #include "replica/command_runner.h"
 #include "replica/forwarder.h"
 #include "replica/generation_guard.h"
@@ -59,6 +60,11 @@ class Node {
     if (leader_) leader_->get_publication_limiter().record_delays(source_id, std::move(delays), context_.now);
   }
   Status transfer_leadership() { return core_->transfer_leadership(); }
+  // These have the contracts of the ClaimJudge methods of the same names.
+  void add_claims(const pb::ClaimReport& report) { claim_judge_.add_claims(report); }
+  Status overrule_subscriber(const std::string& subscriber);
+  // As paxos::Core::end_listening(), on every reachable member.
+  void end_listening();
 
   void flush_effects();
   // Calls the handlers of the submissions that the leader has answered, which flush_effects() does too.
@@ -105,6 +111,7 @@ class Node {
   // The owner passes every peer message through it before handle_peer_message().
   GenerationGuard& get_generation_guard() { return generation_guard_; }
   const GenerationGuard& get_generation_guard() const { return generation_guard_; }
+  const ClaimJudge& get_claim_judge() const { return claim_judge_; }
   const paxos::Core& get_core() const { return *core_; }
   const SnapshotExchange& get_snapshot_exchange() const { return snapshots_; }
 
@@ -125,6 +132,8 @@ class Node {
   void handle_paxos_message(MemberId sender_id, pb::PaxosMessage message);
   void propose_entries();
   void handle_core_effects();
+  void judge_claims();
+  void confirm_barriers(const paxos::Effects& effects);
   void write_log(const paxos::Write& write);
   void drop_truncated_commands();
   void add_accepted_entries();
@@ -147,6 +156,7 @@ class Node {
 
   pb::MemberStatus make_member_status() const;
   void add_warnings(pb::ReplicaStatus& status) const;
+  void add_data_loss_warnings(pb::ReplicaStatus& status) const;
   void add_metrics(pb::ReplicaStatus& status) const;
 
   const NodeOptions options_;
@@ -160,6 +170,7 @@ class Node {
   ClusterClock clock_{options_.member_id, host_};
   Context context_;
   GenerationGuard generation_guard_{context_, buffer_, options_.adopted_stamp};
+  ClaimJudge claim_judge_{context_, buffer_};
   CommandRunner command_runner_;
   Forwarder forwarder_;
   SealAnnouncer chosen_seal_announcer_{context_, Stage::kChosen};
@@ -188,6 +199,7 @@ class Node {
   paxos::EntryPointer
       last_accepted_entry_;  // The last Commands entry that the sequencer has seen, unless it is chosen.
 
+  std::optional<paxos::ReadTicket> delayed_read_ticket_;  // Confirmed while ClaimJudge::delays_service().
   bool needs_catch_up_;
   std::optional<uint64_t> quorum_seal_count_;  // The seal count at the time when the core gained its quorum.
   Duration last_leader_time_{};

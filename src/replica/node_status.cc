@@ -50,6 +50,7 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_majority_recorded_index(majority_recorded_index_);
   status.set_syncs_during_download(snapshots_.is_receiving() && context_.now - sync_time_ < kMaxSyncAge);
   status.set_steady_sync_ms(std::ranges::min(log_sync_durations_) / std::chrono::milliseconds(1));
+  status.set_is_listening(core_->is_listening());
   status.set_executes_commands(quorum_seal_count_.has_value());
   if (storage_failure_ || role == paxos::State::kHalted) {
     status.set_state("failed");
@@ -92,11 +93,39 @@ pb::ReplicaStatus Node::get_status() const {
     member.set_epoch(reported.epoch());
     member.set_key_sha256(reported.key_sha256());
     member.set_state(member.reachable() ? reported.state() : "unknown");
+    if (member.reachable() && reported.is_listening()) status.add_listening_member_ids(id);
   }
+  *status.mutable_claim_ledger() = claim_judge_.make_ledger();
+  if (const auto& claim = claim_judge_.get_contradicted_claim()) status.set_lost_epoch(claim->epoch());
   add_warnings(status);
   add_member_warnings(status);
   add_metrics(status);
   return status;
+}
+
+void Node::add_data_loss_warnings(pb::ReplicaStatus& status) const {
+  if (const auto& claim = claim_judge_.get_contradicted_claim()) {
+    add_warning(status, "data_lost",
+                fmt::format("{} holds an epoch {} that the members lack, so they have stopped: a disk was rolled back",
+                            claim->subscriber(), claim->epoch()),
+                "start the members that are down; if the warning stays, restore from their directories or from that "
+                "subscriber's cache; if the subscriber is faulty, run `clustermapctl claim overrule`");
+  } else if (core_->has_majority_lost_data()) {
+    add_warning(status, "data_lost", "a majority of the members lost synced data, so acknowledged commands may be gone",
+                "bring back the lost disks, adopt the copies that `store_copied` names, or run `clustermapd backup "
+                "restore`");
+  }
+  if (options_.disk_verdict == paxos::DiskVerdict::kCopied && core_->is_suspect()) {
+    add_warning(status, "store_copied", "this member's store is a copy whose source may still run",
+                "it recovers from a majority of other members; without one, make sure that the source never starts, "
+                "stop this member and run `clustermapd member adopt`");
+  }
+  for (const MemberId id : status.listening_member_ids()) {
+    add_warning(status, "rollback_check_pending",
+                fmt::format("member {} has rebooted into a bare majority, and listens for signs of a rollback", id),
+                "wait, or start another member; if its disks were not rolled back, `clustermapctl member resume` ends "
+                "the wait");
+  }
 }
 
 void Node::add_warnings(pb::ReplicaStatus& status) const {
@@ -146,10 +175,8 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
     add_warning(status, "not_a_member", fmt::format("member {} is not in the configuration", options_.member_id),
                 "add the member, or stop it if it was removed");
   }
-  if (core_->has_majority_lost_data()) {
-    add_warning(status, "data_lost", "a majority of the members lost synced data, so acknowledged commands may be gone",
-                "bring back the lost disks, or restore a backup or a survivor with `clustermapd backup restore`");
-  } else if (core_->has_quorum() && store_.get_installed_epoch() == 0 && options_.bootstrap_writes.writes().empty()) {
+  add_data_loss_warnings(status);
+  if (core_->has_quorum() && store_.get_installed_epoch() == 0 && options_.bootstrap_writes.writes().empty()) {
     add_warning(status, "data_lost", "no member holds the data of this cluster",
                 "restore a backup with `clustermapd backup restore`");
   }

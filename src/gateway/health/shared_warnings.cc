@@ -22,7 +22,7 @@ constexpr std::string_view kMemberCodes[] = {
     "record_quarantined",  "relay_outdated",
     "result_diverged",     "revocations_not_recorded",
     "slow_disk",           "storage_failed",
-    "store_damaged",
+    "store_copied",        "store_damaged",
 };
 
 }  // namespace

@@ -49,7 +49,8 @@ struct Exchange {
   std::map<std::string, std::string, std::less<>> parameters;
   Caller caller;
   bool is_priority = false;
-  bool is_stale = true;  // False once a read barrier has passed since the request arrived.
+  bool needs_quorum = true;  // If it is a write.
+  bool is_stale = true;      // False once a read barrier has passed since the request arrived.
 
   bool is_write() const { return method == "POST" || method == "DELETE"; }
 };

@@ -151,7 +151,7 @@ Error record_failed_authentication(Services& services, const Exchange& exchange,
 }
 
 std::optional<Error> check_caller(Services& services, Exchange& exchange) {
-  if (exchange.is_write() && exchange.is_stale) return make_no_quorum_error();
+  if (exchange.is_write() && exchange.needs_quorum && exchange.is_stale) return make_no_quorum_error();
   if (!services.has_records()) {
     return Error{ErrorCode::kRecovering, "this member serves no records until it has caught up; use another member"};
   }
@@ -183,13 +183,14 @@ void authorize_request(Services& services, const ExchangePtr& exchange, const Ro
   if (route.access == Access::kCommand && authenticate_caller(services, *exchange)) {
     return call_handler(services, exchange, route);
   }
+  exchange->needs_quorum = route.access != Access::kAdminWithoutQuorum;
   authenticate_after_barrier(services, exchange, [&services, exchange, &route](const Status& status) {
     if (!status) return send_error(*exchange, status.error());
-    const bool is_forbidden = route.access == Access::kAdmin
-                                  ? !exchange->caller.is_admin
-                                  : route.access == Access::kWriter && exchange->caller.is_reader;
+    const bool needs_admin = route.access == Access::kAdmin || route.access == Access::kAdminWithoutQuorum;
+    const bool is_forbidden =
+        needs_admin ? !exchange->caller.is_admin : route.access == Access::kWriter && exchange->caller.is_reader;
     if (!is_forbidden) return call_handler(services, exchange, route);
-    const char* role = route.access == Access::kAdmin ? "admin" : "orchestrator";
+    const char* role = needs_admin ? "admin" : "orchestrator";
     send_error(*exchange,
                {ErrorCode::kForbidden, fmt::format("{} requires the {} role, which principal '{}' does not have",
                                                    route.name, role, exchange->caller.principal)});

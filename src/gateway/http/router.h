@@ -21,6 +21,7 @@ enum class Access {
   kStatus,     // As kToken, but public while this member has no records and so cannot check a token.
   kWriter,     // As kToken, without the reader role.
   kAdmin,      // A token with the admin role, checked after a read barrier.
+  kAdminWithoutQuorum,  // As kAdmin. Without quorum, the stale records decide, also for a write.
 };
 
 struct Route {

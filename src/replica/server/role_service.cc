@@ -28,7 +28,8 @@ Status check_permission(pb::ProcessRole role, const Request& request) {
   }
   if (role == pb::ROLE_RELAY &&
       (request.has_submit() || request.has_get_result() || request.has_list_results() ||
-       request.has_oldest_needed_epoch() || (request.subscribe().sections() & ~kPublishedSections) != 0)) {
+       request.has_overruled_subscriber() || request.has_ends_listening() || request.has_oldest_needed_epoch() ||
+       (request.subscribe().sections() & ~kPublishedSections) != 0)) {
     return Error{ErrorCode::kForbidden, "a relay may only read the published sections and route messages"};
   }
   return {};
@@ -168,6 +169,16 @@ void RoleService::handle_request(SessionId id, RoleConnection& role_connection, 
                                   request.is_periodic() ? paxos::Urgency::kPeriodic : paxos::Urgency::kImmediate,
                                   std::bind_front(&RoleService::finish_barrier, this, id, tag));
       return on_node_input_();
+    case Request::kOverruledSubscriber:
+      if (const Status status = node_.overrule_subscriber(request.overruled_subscriber()); !status) {
+        return send_reply(id, tag, make_error_event(make_error(status.error().code, status.error().message)));
+      }
+      send_reply(id, tag, make_status_event(node_.get_status()));
+      return on_node_input_();
+    case Request::kEndsListening:
+      node_.end_listening();
+      send_reply(id, tag, make_status_event(node_.get_status()));
+      return on_node_input_();
     case Request::kOldestNeededEpoch:
       return node_.set_oldest_needed_epoch(request.oldest_needed_epoch());
     default:
@@ -302,6 +313,11 @@ void RoleService::forward_message(pb::IndirectMessage indirect) {
 }
 
 void RoleService::deliver_routed_message(pb::RoutedMessage message) {
+  if (pb::ClaimReport report; message.scope() == pb::RoutedMessage::ALL_MEMBERS && message.role() == pb::ROLE_REPLICA &&
+                              parse_message(message.payload(), report)) {
+    node_.add_claims(report);
+    return on_node_input_();
+  }
   if (pb::DaemonDelays delays; message.scope() == pb::RoutedMessage::LEADER && message.role() == pb::ROLE_REPLICA &&
                                parse_message(message.payload(), delays)) {
     return node_.record_daemon_delays({message.source().member_id(), message.source().connection_id()},

@@ -220,7 +220,7 @@ pb::ReplicaStatus Server::get_status() const {
   const auto boot_time = std::chrono::floor<std::chrono::milliseconds>(os::BootClock::now().time_since_epoch());
   pb::ReplicaStatus status = node_.get_status();
   status.set_boot_time_ms(boot_time.count());
-  status.set_lost_epoch(published_epoch_file_.get_lost_epoch());
+  status.set_lost_epoch(std::max<uint64_t>(status.lost_epoch(), published_epoch_file_.get_lost_epoch()));
   status.set_worker_restart_count(worker_.get_restart_count());
   const store::DiskDatabase::Statistics disk = database_.get_statistics();
   auto& metrics = *status.mutable_metrics();
