@@ -5,12 +5,12 @@
 #include <bit>
 #include <set>
 
+#include "base/evidence.h"
 #include "controller/guarded_records.h"
 #include "controller/past_placements.h"
 #include "controller/pg_locator.h"
 #include "map/copies.h"
 #include "map/tombstones.h"
-#include "module/evidence.h"
 #include "protocol/epoch_codec.h"
 
 namespace clustermap::controller {

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "base/evidence.h"
 #include "base/features.h"
 #include "map/acting_requests.h"
 #include "map/alive_epochs.h"
-#include "module/evidence.h"
 
 namespace clustermap::controller {
 namespace {

@@ -64,7 +64,7 @@ enum class Channel : uint32_t {
   kErrorCommandIndex,  // Decimal index of the running command of a batch, or empty. A write replaces it.
   kFaultDetail,        // Exception or assertion text, written before a trap.
   kRecordKey,          // The record that a step is visiting, which a fault then names. A write replaces it.
-  // Under kAdmit and kPreview: what a command needs evidence for, in the format of module/evidence.h.
+  // Under kAdmit and kPreview: what a command needs evidence for, in the format of base/evidence.h.
   kPreconditions,
   kTraits,  // Under kAdmit, from host_v4 on: one CommandTraits.
 };

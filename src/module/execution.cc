@@ -83,6 +83,14 @@ class Execution {
            std::ranges::all_of(commands_, [](const ValidCommand& command) { return command.type->is_priority; });
   }
 
+  void declare_traits() const {
+    abi::CommandTraits traits;
+    for (const auto& [type, fields] : commands_) {
+      if (type->get_traits != nullptr) traits |= type->get_traits(*fields);
+    }
+    write_output(abi::Channel::kTraits, {reinterpret_cast<const char*>(&traits), sizeof traits});
+  }
+
   Status apply_commands() {
     if (is_batch_) RETURN_IF_ERROR(replace_checkpoint(transaction_, document_));
     ChangeGuard guard(transaction_, is_batch_);
@@ -182,6 +190,7 @@ Status run_command(const Request& request) {
   Execution execution(transaction, *document, *caller);
   RETURN_IF_ERROR(execution.validate_commands());
   if (execution.is_priority()) host_declare_priority();
+  if (request.header.operation == abi::Operation::kAdmit) execution.declare_traits();
 
   const bool is_preview = request.header.operation == abi::Operation::kPreview;
   if (request.header.operation != abi::Operation::kApply) host_enter_stage(static_cast<uint32_t>(abi::Stage::kDryRun));

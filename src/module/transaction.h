@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "base/evidence.h"
 #include "base/result.h"
 #include "map/record_codec.h"
 #include "module/abi.h"
-#include "module/evidence.h"
 #include "module/host_records.h"
 
 namespace clustermap::module {
@@ -54,7 +54,7 @@ class Transaction : public HostRecords {
   void send_write(std::string_view key, std::optional<std::string_view> value);
   void add_to_totals(const DerivedChange& derived);
 
-  // See module/evidence.h. The handlers add the preconditions.
+  // See base/evidence.h. The handlers add the preconditions.
   abi::Claims preconditions;
   std::string_view evidence;
   // See module/instance_fences.h. By client, a lower bound of the keys of its fences, or nullopt if it has none.

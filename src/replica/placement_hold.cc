@@ -1,7 +1,7 @@
 #include "replica/placement_hold.h"
 
 #include "base/error_code.h"
-#include "module/evidence.h"
+#include "base/evidence.h"
 
 namespace clustermap::replica {
 

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "module/evidence.h"
+#include "base/evidence.h"
 
 namespace clustermap::replica {
 namespace {

@@ -16,10 +16,12 @@ namespace clustermap::store {
 
 // Covers the rows, the transfer stream and the backup file.
 inline constexpr uint32_t kFormatVersion = 1;
-// Replaces it in a store whose history has gaps. Release 0.4.0 would take them for trimmed rows, and refuses this.
+// Replaces it in a store whose history has gaps, which release 0.4 must not take for trimmed rows.
 inline constexpr uint32_t kGapFormatVersion = 1001;
 // Releases 0.3 to 0.5 wrote this into a store that release 0.2 had to refuse.
 inline constexpr uint32_t kNeedsRollbackFormatVersion = 1002;
+// Replaces it in a store whose map has a generation, so that release 0.5 refuses the store after the finalization.
+inline constexpr uint32_t kGenerationFormatVersion = 1003;
 inline constexpr const char* kFormatVersionKey = "format_version";
 // Starts the keys of the ResultArchive. They are in Table::kState, because release 0.4 opens no store with another
 // table.

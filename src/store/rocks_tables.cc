@@ -214,10 +214,11 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
   for (rocksdb::ColumnFamilyHandle* handle : handles) state_->handles.emplace_back(handle);
 
   const auto version = find_row(Table::kState, kFormatVersionKey);
-  if (version && decode_number(*version) != kFormatVersion && decode_number(*version) != kGapFormatVersion &&
-      decode_number(*version) != kNeedsRollbackFormatVersion) {
-    throw std::runtime_error(fmt::format("{} has store format version {}, and this program supports only version {}",
-                                         directory.string(), decode_number(*version), kFormatVersion));
+  constexpr std::array kReadableVersions{kFormatVersion, kGapFormatVersion, kNeedsRollbackFormatVersion,
+                                         kGenerationFormatVersion};
+  if (version && std::ranges::count(kReadableVersions, decode_number(*version)) == 0) {
+    throw std::runtime_error(fmt::format("{} has store format version {}, which a later release has written",
+                                         directory.string(), decode_number(*version)));
   }
   if (!version && mode != Mode::kReadOnly)
     check_status(database->Put({}, kFormatVersionKey, encode_number(kFormatVersion)));

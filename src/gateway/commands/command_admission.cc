@@ -5,9 +5,8 @@
 #include "base/backoff.h"
 #include "base/check.h"
 #include "base/section.h"
-#include "gateway/commands/command_declarations.h"
+#include "compat/command_traits.h"
 #include "module/abi.h"
-#include "protocol/command_patterns.h"
 #include "records/sha256.h"
 
 namespace clustermap::gateway {
@@ -18,8 +17,6 @@ using Effect = CommandAdmission::Effect;
 using Verdict = pb::InvocationResult;
 
 constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(1000)};
-// The module of release 0.2 names preconditions, but checks no evidence.
-constexpr uint32_t kUncheckedInterfaceVersion = 2;
 
 pb::CommandError make_command_error(const Error& error) {
   pb::CommandError encoded;
@@ -96,8 +93,7 @@ Effect CommandAdmission::start_dry_run() {
   return enter_state(State::kDryRun, std::move(effect));
 }
 
-Effect CommandAdmission::handle_dry_run(pb::Invocation& invocation, const pb::InvocationResult* result,
-                                        const RecordReader& records) {
+Effect CommandAdmission::handle_dry_run(pb::Invocation& invocation, const pb::InvocationResult* result) {
   CHECK_INVARIANT(state_ == State::kDryRun);
   command_.Swap(invocation.mutable_command());
   if (result == nullptr) return refuse_command(make_worker_timeout_error());
@@ -113,27 +109,18 @@ Effect CommandAdmission::handle_dry_run(pb::Invocation& invocation, const pb::In
   }
   preview_ = result->response();
   command_.set_is_priority(result->is_priority());
+  command_.clear_traits();
+  if (result->has_traits()) *command_.mutable_traits() = result->traits();
   command_.set_fuel_limit(result->fuel_limit());
   command_.set_published_bytes(result->published_bytes());
   command_.set_may_move_pg(result->may_move_pg() && result->preconditions().empty());
-  return check_preconditions(*result, invocation.timestamp_ms(), records);
+  return check_preconditions(*result, invocation.timestamp_ms());
 }
 
-Effect CommandAdmission::check_preconditions(const pb::InvocationResult& result, int64_t timestamp_ms,
-                                             const RecordReader& records) {
-  abi::Claims preconditions(result.preconditions());
+Effect CommandAdmission::check_preconditions(const pb::InvocationResult& result, int64_t timestamp_ms) {
+  const abi::Claims preconditions(result.preconditions());
   if (!preconditions.is_empty() || submission_count_ > 0) risk_query_ = make_risk_query(preconditions, result);
-  if (result.interface_version() == kUncheckedInterfaceVersion) {
-    if (risk_query_.needs_evidence() || preconditions.contains(ClaimKind::kOmitted)) {
-      return deny_command("the active module cannot guard this command until `clustermapctl upgrade finalize`");
-    }
-    // That module omits this precondition if the feature becomes available after the dry run.
-    if (!is_feature_required(records, Feature::kGradualSplits) && may_split_without_force(command_.body())) {
-      preconditions.add_claim(ClaimKind::kFeatureSupported, static_cast<uint64_t>(Feature::kGradualSplits));
-    }
-  } else if (!preconditions.is_empty()) {
-    command_.set_evidence(result.preconditions() + abi::encode_deadline(timestamp_ms));
-  }
+  if (!preconditions.is_empty()) command_.set_evidence(result.preconditions() + abi::encode_deadline(timestamp_ms));
   FeatureMask features = 0;
   for (const uint64_t number : preconditions.list_numbers(ClaimKind::kFeatureSupported)) {
     features |= to_mask(static_cast<Feature>(number % 64));
@@ -228,7 +215,7 @@ Effect CommandAdmission::handle_recorded_result(const pb::CommandResult* result,
   if (to_view(compute_sha256({command_.body()})).starts_with(result->body_sha256())) {
     *outcome.answer.mutable_result() = *result;
     if (!result->has_error() && result->command_index() > majority_recorded_index &&
-        may_contain_revocation(command_.body())) {
+        compat::may_contain_revocation(command_.body())) {
       *outcome.answer.mutable_unknown() =
           make_command_error({ErrorCode::kTimeout,
                               "the command is in effect, but this member cannot confirm that a majority has written "

@@ -4,8 +4,8 @@
 #include <optional>
 #include <variant>
 
+#include "base/evidence.h"
 #include "base/features.h"
-#include "module/evidence.h"
 #include "protocol/relay_control.pb.h"
 #include "protocol/worker.pb.h"
 
@@ -71,8 +71,8 @@ class CommandAdmission {
 
   Effect start(pb::Command command);
   Effect handle_read_barrier(const Status& status);
-  // Takes the command back from `invocation`. `result` is null if no worker answered. `records` are the member's.
-  Effect handle_dry_run(pb::Invocation& invocation, const pb::InvocationResult* result, const RecordReader& records);
+  // Takes the command back from `invocation`. `result` is null if no worker answered.
+  Effect handle_dry_run(pb::Invocation& invocation, const pb::InvocationResult* result);
   // `gap` describes a subscriber that lacks a feature, or is empty.
   Effect handle_feature_gap(const Result<std::string>& gap);
   Effect handle_controller_answer(const Result<pb::ControllerAnswer>& answer);
@@ -99,7 +99,7 @@ class CommandAdmission {
 
   Effect enter_state(State state, Effect effect);
   Effect start_dry_run();
-  Effect check_preconditions(const pb::InvocationResult& result, int64_t timestamp_ms, const RecordReader& records);
+  Effect check_preconditions(const pb::InvocationResult& result, int64_t timestamp_ms);
   Effect check_risks();
   Effect submit_command();
   Effect deny_command(const std::string& risk);

@@ -62,14 +62,4 @@ bool may_contain_secret(std::string_view body) {
   return !body.empty() && (!json::sax_parse(body, &scanner) || scanner.has_secret);
 }
 
-bool may_split_without_force(std::string_view body) {
-  const json request = json::parse(body, nullptr, /*allow_exceptions=*/false);
-  if (!request.is_object()) return false;
-  const auto is_split = [&](const json& command) {
-    return command.contains("pg_count") && command.value("type", json()) == "pool.update" &&
-           command.value("force", request.value("force", json())) != true;
-  };
-  return is_split(request) || (request.contains("commands") && std::ranges::any_of(request["commands"], is_split));
-}
-
 }  // namespace clustermap::gateway

@@ -11,7 +11,4 @@ bool is_priority_request(std::string_view body);
 // Whether the request names a command with a secret field or such a field, or is not JSON and so may have one.
 bool may_contain_secret(std::string_view body);
 
-// Whether the request has a pool.update with `pg_count` and without `force`.
-bool may_split_without_force(std::string_view body);
-
 }  // namespace clustermap::gateway

@@ -5,7 +5,6 @@
 #include "gateway/commands/command_admission.h"
 #include "gateway/commands/feature_check.h"
 #include "gateway/routes/routes.h"
-#include "protocol/activation_description.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -47,11 +46,8 @@ void send_answer(const Exchange& exchange, const pb::SubmitAnswer& answer) {
         make_error_response(exchange, get_refusal_status(answer.refused()), answer.refused()));
   }
   const pb::CommandResult& result = answer.result();
-  // A leader of release 0.4 answers a cancellation with `stale_evidence`, which does not bind the request id.
-  const bool is_final = answer.has_result() && result.error().code() != ErrorCode::kStaleEvidence;
-  Response response = is_final
-                          ? make_result_response(result, result.has_error() ? 409 : 200)
-                          : make_error_response(exchange, 504, answer.has_result() ? result.error() : answer.unknown());
+  Response response = answer.has_result() ? make_json_response(describe_result(result), result.has_error() ? 409 : 200)
+                                          : make_error_response(exchange, 504, answer.unknown());
   response.is_outcome = true;
   exchange.send_response(std::move(response));
 }
@@ -82,12 +78,8 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
     pb::Command command = add_caller({}, *exchange_);
     command.set_body(std::move(exchange_->body));
     command.set_is_priority(exchange_->is_priority);
-    const auto import_number = find_integer(exchange_->parameters, "import_number");
     if (const auto checked_index = find_integer(exchange_->parameters, "if_no_conflict_after")) {
       command.mutable_order_condition()->set_checked_index(*checked_index);
-      if (import_number) command.mutable_order_condition()->set_import_number(*import_number);
-    } else if (import_number) {
-      throw_invalid_parameter("import_number", "requires if_no_conflict_after");
     }
     dispatch_effect(admission_.start(std::move(command)));
   }
@@ -110,7 +102,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
                                            const EpochState& state) {
           if (admission_.is_current()) record_if_fault(services_, invocation, result);
           if (is_preview_) preview_state_ = describe_state(state, false);
-          dispatch_effect(admission_.handle_dry_run(invocation, result, services_.replica.get_state().records));
+          dispatch_effect(admission_.handle_dry_run(invocation, result));
         });
   }
 
@@ -190,32 +182,11 @@ void send_query_result(const Exchange& exchange, const pb::InvocationResult* res
   exchange.send_response(make_json_response(fields, result->verdict() == Verdict::FAULT ? 500 : status));
 }
 
-// A leader of release 0.4 compares the modules that two finalizations name, so it refuses a retry on a member of
-// another release with `refusal`.
-void answer_finalization_retry(Services& services, const ExchangePtr& exchange, const pb::SubmitAnswer& refusal) {
-  const auto handle_reply = [exchange, refusal](const pb::ReplicaEvent& reply) {
-    if (reply.has_error()) return send_lookup_error(*exchange, reply.error(), refusal.refused().message());
-    pb::SubmitAnswer answer = refusal;
-    for (const pb::CommandResult& result : reply.results().results()) {
-      if (is_activation_result(result) && !is_rollback_result(result)) *answer.mutable_result() = result;
-    }
-    send_answer(*exchange, answer);
-  };
-  services.quorum_gate.wait_for_read_barrier([&services, exchange, handle_reply](bool is_current) {
-    if (!is_current) return send_error(*exchange, make_no_quorum_error());
-    const std::string& principal = exchange->caller.principal;
-    services.history.send_lookup(principal, make_result_request(principal, exchange->request_id), handle_reply);
-  });
-}
-
 }  // namespace
 
 void submit_command(Services& services, const ExchangePtr& exchange, pb::Command command) {
-  const bool is_finalization = command.kind() == pb::Command::ACTIVATE_MODULE && !command.is_rollback();
   services.submitter.submit_command(add_caller(std::move(command), *exchange),
-                                    [&services, exchange, is_finalization](const pb::SubmitAnswer& answer) {
-                                      if (is_finalization && answer.refused().code() == ErrorCode::kRequestIdReused)
-                                        return answer_finalization_retry(services, exchange, answer);
+                                    [&services, exchange](const pb::SubmitAnswer& answer) {
                                       send_answer(*exchange, answer);
                                       record_if_fault(services, answer);
                                     });

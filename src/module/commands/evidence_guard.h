@@ -2,7 +2,7 @@
 
 #include "module/commands/command.h"
 
-// The module's side of module/evidence.h.
+// The module's side of base/evidence.h.
 namespace clustermap::module {
 
 // Unless `command` is forced, its request needs evidence that `kind` holds for `daemon`. Call it before the write.

@@ -163,7 +163,8 @@ constexpr CommandType kRetiredDiskTypes[] = {
      .fields = kRestoreDiskFields,
      .example = R"({"id": 7})",
      .apply_command = restore_disk,
-     .estimate_fuel = estimate_tombstone_fuel},
+     .estimate_fuel = estimate_tombstone_fuel,
+     .get_traits = get_constant_traits<abi::CommandTraits{.needs_exact_epoch = true}>},
     {.name = "daemon.mark_lost",
      .role = Role::kOperator,
      .summary = "Declare the data of a down daemon or of a tombstone lost, so that PGs stop waiting for it",
@@ -172,7 +173,8 @@ constexpr CommandType kRetiredDiskTypes[] = {
      .fields = kRetiredDiskIdFields,
      .example = R"({"id": 7, "force": true})",
      .apply_command = mark_daemon_lost,
-     .estimate_fuel = estimate_tombstone_fuel},
+     .estimate_fuel = estimate_tombstone_fuel,
+     .get_traits = get_constant_traits<abi::CommandTraits{.needs_exact_epoch = true}>},
 };
 
 }  // namespace

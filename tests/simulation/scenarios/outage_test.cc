@@ -1,7 +1,7 @@
 // Commands that are open while the log cannot advance.
 #include <gtest/gtest-spi.h>
 
-#include "module/evidence.h"
+#include "base/evidence.h"
 #include "scenario.h"
 
 namespace clustermap::simulation {

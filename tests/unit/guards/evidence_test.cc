@@ -35,17 +35,15 @@ class EvidenceTest : public ModuleTest {
   }
 
   // Runs an admission up to its submission or its outcome. A query without an answer is returned too.
-  Admission::Effect admit_command(const json& body, uint32_t interface_version = abi::kFirstEvidenceVersion) {
+  Admission::Effect admit_command(const json& body) {
     Admission admission({.is_current = true}, {});
-    return run_attempt(admission, admission.start(make_command(body.dump())), interface_version);
+    return run_attempt(admission, admission.start(make_command(body.dump())));
   }
-  Admission::Effect run_attempt(Admission& admission, Admission::Effect first_effect,
-                                uint32_t interface_version = abi::kFirstEvidenceVersion) {
+  Admission::Effect run_attempt(Admission& admission, Admission::Effect first_effect) {
     auto dry_run = std::get<Admission::RunDryRun>(std::move(first_effect));
     dry_run.invocation.set_timestamp_ms(map.timestamp_ms);
     pb::InvocationResult result = invoke_natively(map.records, abi::Operation::kAdmit, dry_run.invocation);
-    result.set_interface_version(interface_version);
-    Admission::Effect effect = admission.handle_dry_run(dry_run.invocation, &result, map.records);
+    Admission::Effect effect = admission.handle_dry_run(dry_run.invocation, &result);
     if (const auto* query = std::get_if<Admission::QueryController>(&effect)) {
       controller::PgSurveyor surveyor;
       surveyor.set_inputs(map.records, table_);
@@ -201,21 +199,6 @@ TEST_F(EvidenceTest, SplitInTheSameBatchIsJudged) {
   const json split = R"({"type": "pool.update", "name": "volumes", "pg_count": 128, "placement_pg_count": 128})"_json;
   EXPECT_THAT(get_refusal(make_batch({split, make_daemon_command("mark_down", 0)})),
               testing::HasSubstr("fewer than min_size"));
-}
-
-TEST_F(EvidenceTest, ModuleOfTheEarlierReleasePassesNoStopAndNoUncheckedSplit) {
-  const auto refusal =
-      std::get<Admission::Finish>(admit_command(make_daemon_command("mark_down", 0), 2)).answer.refused();
-  EXPECT_EQ(refusal.code(), "unsafe_change");
-  EXPECT_THAT(refusal.message(), testing::HasSubstr("upgrade finalize"));
-  EXPECT_EQ(std::get<Admission::SubmitCommand>(admit_command(make_daemon_command("mark_down", 0, true), 2))
-                .command.evidence(),
-            "");
-  // The dry run names no precondition, because it does not find the pool.
-  json split = make_batch(R"([{"type": "pool.update", "name": "new", "pg_count": 128}])"_json);
-  EXPECT_EQ(std::get<Admission::FindFeatureGap>(admit_command(split, 2)).features, to_mask(Feature::kGradualSplits));
-  split["force"] = true;
-  EXPECT_TRUE(std::holds_alternative<Admission::SubmitCommand>(admit_command(split, 2)));
 }
 
 TEST_F(EvidenceTest, ReleaseCountsOnlyReportsFromAMapWithTheTombstone) {

@@ -210,7 +210,7 @@ class Simulation {
     RecordSet records = versions_[request.version_index];
     effect.invocation.set_timestamp_ms(map_.timestamp_ms);
     const pb::InvocationResult result = invoke_natively(records, abi::Operation::kAdmit, effect.invocation);
-    dispatch_effect(request, request.admission.handle_dry_run(effect.invocation, &result, records));
+    dispatch_effect(request, request.admission.handle_dry_run(effect.invocation, &result));
   }
 
   void perform_effect(Request&, Admission::FindFeatureGap&) { ADD_FAILURE() << "no command needs a feature"; }

@@ -1,6 +1,6 @@
 // The evidence of the largest guarded commands stays within the sandbox's limits.
+#include "base/evidence.h"
 #include "module/abi.h"
-#include "module/evidence.h"
 #include "module/map_limits.h"
 #include "module_support/sandboxed_map.h"
 #include "unit/module/fixture.h"

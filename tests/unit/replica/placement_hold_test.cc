@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "module/evidence.h"
+#include "base/evidence.h"
 #include "replica/outcome.h"
 
 namespace clustermap::replica {
