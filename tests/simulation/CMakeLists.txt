@@ -20,3 +20,4 @@ endforeach()
 
 add_subdirectory(feed_simulator)
 add_subdirectory(scenarios)
+add_subdirectory(restore_simulator)

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "operator.h"
+
+namespace clustermap::restore_simulation {
+
+// Runs a cluster through several losses of a majority and restores. Throws std::runtime_error unless:
+// - Every restore can be finished.
+// - No secret of a token outlives a restore, and every revocation that an input shows does.
+// - A complete restore has every restriction whose barrier succeeded.
+// - No epoch and no pool id is used twice.
+// The last two have the exceptions of docs/restore.md, which `statistics` count.
+void run_chain(uint64_t seed, Statistics& statistics);
+
+}  // namespace clustermap::restore_simulation
