@@ -5,7 +5,6 @@
 #include "net/ed25519.h"
 #include "net/event_loop.h"
 #include "protocol/generation_records.h"
-#include "replica/history_keys.h"
 #include "sandbox/embedded_module.h"
 #include "sandbox/module_directory.h"
 
@@ -14,16 +13,15 @@ namespace {
 
 constexpr uint64_t kInitialVersion = 1;
 
-}  // namespace
-
-std::string encode_member(MemberId id, const net::Endpoint& endpoint, uint64_t version, std::string_view lineage) {
+std::string encode_member(MemberId id, const net::Endpoint& endpoint, uint64_t version) {
   fb::MemberT member;
   member.version = version;
   member.id = id;
-  member.lineage = lineage;
   member.address = net::format_endpoint(endpoint);
   return map::encode_record(member);
 }
+
+}  // namespace
 
 std::string get_embedded_module_hash() { return sandbox::compute_module_hash(sandbox::get_embedded_module().wasm); }
 
@@ -38,7 +36,6 @@ pb::WriteSet make_bootstrap_writes(const NodeConfig& config) {
   Writes& writes = *write_set.mutable_writes();
   add_write(writes, kModuleCodeKey, sandbox::get_embedded_module().wasm);
   add_write(writes, kModuleHashKey, get_embedded_module_hash());
-  add_write(writes, replica::kBootstrapIdKey, net::generate_challenge());
   add_generation_writes(writes, create_generation(net::get_unix_time_ms(), 0, net::generate_challenge()));
   add_write(writes, map::make_token_key(config.admin_token_sha256), map::encode_record(token));
   for (const auto& [id, endpoint] : config.members) {

@@ -171,7 +171,7 @@ void InputReader::add_cache(const fs::path& directory) {
 
 void InputReader::add_member_directory(const fs::path& directory) {
   check_member_directory(directory, config_.cluster_id);
-  apply_writes(evidence_.revocations.emplace_back(), replica::read_recorded_revocations(directory).writes());
+  evidence_.revocations.push_back(replica::read_recorded_revocations(directory));
   const fs::path counters_file = directory / store::kCountersFileName;
   if (const auto counters = store::read_counters(counters_file)) {
     evidence_.observations.push_back({{counters->epoch, counters->command_index, counters->pool_id},

@@ -180,6 +180,11 @@ Status require_session_proofs(Step& step, std::string_view key) {
   return {};
 }
 
+Status delete_key(Step& step, std::string_view key) {
+  step.transaction.send_write(key, std::nullopt);
+  return {};
+}
+
 // The first byte of a key selects its section.
 constexpr Pass kPasses[] = {
     // A preparation runs these kPreparedPassCount passes. Their records are most of the map, and add to no total.
@@ -204,6 +209,9 @@ constexpr Pass kPasses[] = {
     {map::kTokenPrefix, register_token_owner},
     {map::kFenceOwnerPrefix, prune_fence_scope<map::kFenceOwnerPrefix>},
     {kFencePoolsPrefix, prune_fence_scope<kFencePoolsPrefix>},
+    // Only a restore by release 0.5 or earlier reads these.
+    {"s/bootstrap_id", delete_key},
+    {"s/restore_", delete_key},
 };
 constexpr size_t kPreparedPassCount = 4;
 

@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "base/generation.h"
 #include "base/revocation.h"
-#include "base/system_keys.h"
 #include "protocol/past_epoch.h"
 #include "replica/sync_monitor.h"
 
@@ -15,7 +14,6 @@ namespace {
 // This row exists while the stored state is at least as new as every epoch that this member has served.
 constexpr const char* kCaughtUpKey = "caught_up";
 // Absent from a store of release 0.4 or of a restore, whose index starts at 0.
-constexpr const char* kMajorityRecordedIndexKey = "majority_recorded_index";
 // No row has this key. Its deletion gives an fsync something to write.
 constexpr const char* kDiskProbeKey = "disk_probe";
 constexpr Duration kDiskProbeInterval = std::chrono::milliseconds(500);
@@ -45,11 +43,6 @@ bool may_change_access(const Installation& installation) {
                              [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); });
 }
 
-bool changes_token(const Installation& installation) {
-  return std::ranges::any_of(installation.write_set.writes(),
-                             [](const pb::Write& write) { return write.key().starts_with(kTokenKeyPrefix); });
-}
-
 }  // namespace
 
 Node::Node(NodeOptions options, store::Database& database, Host& host)
@@ -72,9 +65,6 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
       ballot_(core_->get_ballot()),
       elected_ballot_(ballot_) {
   store_.get_history().set_page_time_limit(options_.settings.page_time_limit);
-  credential_change_index_ = store_.get_state().installed_command_index();
-  if (const auto row = database.find_row(store::Table::kState, kMajorityRecordedIndexKey))
-    majority_recorded_index_ = store::decode_number(*row);
 }
 
 std::unique_ptr<paxos::Core> Node::start_core() {
@@ -253,7 +243,6 @@ void Node::install_snapshot(store::TransferReceiver::Completion completion) {
   is_state_changed_ = true;
   ++access_version_;
   generation_guard_.update_stamp();
-  credential_change_index_ = store_.get_state().installed_command_index();
   sequencer_.reload_state();
   last_accepted_entry_.reset();
   host_.reload_records();
@@ -465,8 +454,6 @@ void Node::apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::Ou
   CHECK_INVARIANT(installation != nullptr || entry.payload().empty() || Sequencer::holds_commands(entry));
   if (installation == nullptr) return;
   if (may_change_access(*installation)) generation_guard_.update_stamp();
-  if (may_change_access(*installation) || changes_token(*installation))
-    credential_change_index_ = store_.get_state().installed_command_index();
   command_runner_.handle_installation(*installation);
   for (const pb::CommandResult& result : installation->block.results()) {
     if (result.error().code() == ErrorCode::kFuelUnderestimated) continue;
@@ -606,14 +593,6 @@ pb::EncodedEpochsEvent::Epochs read_epoch_page(const store::History& history, co
                               : history.read_epochs(first_epoch, limit, sections);
   page.set_newest_epoch(newest_epoch);
   return page;
-}
-
-void Node::set_majority_recorded_index(CommandIndex command_index) {
-  majority_recorded_index_ = command_index;
-  if (storage_failure_) return;
-  majority_index_sequence_ = buffer_.get_open_sequence();
-  buffer_.put_row(store::Table::kState, kMajorityRecordedIndexKey, store::encode_number(command_index));
-  buffer_.request_sync(store::Sync::kImmediate);
 }
 
 void Node::set_oldest_needed_epoch(EpochNumber epoch) {

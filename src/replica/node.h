@@ -84,8 +84,6 @@ class Node {
   bool has_unresolved_commands() const { return sequencer_.get_accepted_index() > sequencer_.get_installed_index(); }
   // Increases whenever the members or the revocation records may have changed.
   uint64_t get_access_version() const { return access_version_; }
-  // No installed command after this index has changed a token, a revocation record or the members.
-  CommandIndex get_credential_change_index() const { return credential_change_index_; }
   pb::ReplicaStatus get_status() const;
   const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
     return (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_).get_state();
@@ -101,12 +99,6 @@ class Node {
   void prefer_history(paxos::Ballot min_ballot) { core_->prefer_history(min_ballot); }
   // See store::Retention. It expires unless it is repeated.
   void set_oldest_needed_epoch(EpochNumber epoch);
-  // A majority is known to have the commands up to this index in tokens.bin and revocations.bin. The store keeps it.
-  CommandIndex get_majority_recorded_index() const { return majority_recorded_index_; }
-  void set_majority_recorded_index(CommandIndex command_index);
-  // Of the write batch that has that index.
-  uint64_t get_majority_index_sequence() const { return majority_index_sequence_; }
-  uint64_t get_synced_sequence() const { return synced_sequence_; }
   const store::StateStore& get_store() const { return store_; }
   // The owner passes every peer message through it before handle_peer_message().
   GenerationGuard& get_generation_guard() { return generation_guard_; }
@@ -193,7 +185,6 @@ class Node {
   Duration next_disk_probe_time_{};
   bool is_state_changed_ = false;
   uint64_t access_version_ = 0;
-  CommandIndex credential_change_index_ = 0;
   std::optional<std::string> storage_failure_;
   paxos::LogIndex released_index_ = 0;
   paxos::EntryPointer
@@ -213,8 +204,6 @@ class Node {
   Duration report_time_{};  // When no result was last left to report.
   Duration mismatch_time_ = paxos::kDistantPast;
 
-  CommandIndex majority_recorded_index_ = 0;
-  uint64_t majority_index_sequence_ = 0;
   bool announced_quorum_ = false;
   Duration next_status_time_{};
   Duration next_trim_time_{};

@@ -47,7 +47,6 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
   status.set_key_sha256(host_.get_key_sha256());
   status.set_lacks_request_ids(lacks_request_ids());
-  status.set_majority_recorded_index(majority_recorded_index_);
   status.set_syncs_during_download(snapshots_.is_receiving() && context_.now - sync_time_ < kMaxSyncAge);
   status.set_steady_sync_ms(std::ranges::min(log_sync_durations_) / std::chrono::milliseconds(1));
   status.set_is_listening(core_->is_listening());
@@ -146,10 +145,15 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
       "run every member: a new cluster needs all of them once, and a member of an existing one recovers from the "
       "others";
   if (!status.quorum()) {
-    add_warning(status, "no_quorum", make_no_quorum_error(options_.member_id).message(),
-                status.suspect()
-                    ? recovery_remedy
-                    : fmt::format("make sure that {} members are running and connected", context_.get_majority_size()));
+    add_warning(
+        status, "no_quorum", make_no_quorum_error(options_.member_id).message(),
+        status.suspect()
+            ? recovery_remedy
+            : fmt::format("make sure that {} members are running and connected; if that many will never return, stop "
+                          "the remaining member with the highest epoch and run `clustermapd backup restore --members "
+                          "IDS` there, "
+                          "as in docs/runbooks/no-quorum.md",
+                          context_.get_majority_size()));
   }
   if (status.suspect()) {
     add_warning(status, "disk_suspect", "this member's disk is empty, restored or damaged, so it serves no data",
@@ -168,8 +172,7 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   if (members_.get_status(core_->get_leader_id()).lacks_request_ids() &&
       std::ranges::none_of(core_->get_configuration().members(), can_admit_commands)) {
     add_warning(status, "request_ids_missing", "no reachable voter has all request ids, so no write is accepted",
-                "start the members that are down; if their disks are lost, restore a survivor with `clustermapd backup "
-                "restore`");
+                "start the members that are down; if their disks are lost, run `clustermapd backup restore`");
   }
   if (context_.find_member(options_.member_id) == nullptr) {
     add_warning(status, "not_a_member", fmt::format("member {} is not in the configuration", options_.member_id),

@@ -207,20 +207,13 @@ Effect CommandAdmission::refuse_command(pb::CommandError error, pb::InvocationRe
   return enter_state(State::kResultLookup, FindResult{});
 }
 
-Effect CommandAdmission::handle_recorded_result(const pb::CommandResult* result, uint64_t majority_recorded_index) {
+Effect CommandAdmission::handle_recorded_result(const pb::CommandResult* result) {
   CHECK_INVARIANT(state_ == State::kResultLookup);
   if (result == nullptr) return finish(std::move(refusal_));
   Finish outcome;
   // The hash is empty in a cancellation, and shortened in a trimmed result.
   if (to_view(compute_sha256({command_.body()})).starts_with(result->body_sha256())) {
     *outcome.answer.mutable_result() = *result;
-    if (!result->has_error() && result->command_index() > majority_recorded_index &&
-        compat::may_contain_revocation(command_.body())) {
-      *outcome.answer.mutable_unknown() =
-          make_command_error({ErrorCode::kTimeout,
-                              "the command is in effect, but this member cannot confirm that a majority has written "
-                              "tokens.bin and revocations.bin"});
-    }
   } else {
     // No copy of this command can be applied under that id.
     submission_count_ = 0;

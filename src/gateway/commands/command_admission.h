@@ -79,7 +79,7 @@ class CommandAdmission {
   Effect handle_submit_answer(const pb::SubmitAnswer& answer, Clock::time_point now);
   Effect handle_timer();
   // `result` is null if the request id is not bound.
-  Effect handle_recorded_result(const pb::CommandResult* result, uint64_t majority_recorded_index = UINT64_MAX);
+  Effect handle_recorded_result(const pb::CommandResult* result);
 
   // Otherwise a dry run that refuses the command is repeated after a read barrier.
   bool is_current() const { return options_.is_current; }

@@ -105,8 +105,10 @@ pb::Invocation make_health_query() {
 }  // namespace
 
 Warning make_no_quorum_warning() {
-  return make_warning("no_quorum", "this member's replica is unavailable or has no contact with a majority",
-                      "start the stopped members and check the network between the peer ports");
+  return make_warning(
+      "no_quorum", "this member's replica is unavailable or has no contact with a majority",
+      "start the stopped members and check the network between the peer ports; if a majority is lost for good, stop "
+      "the member with the highest epoch and run `clustermapd backup restore --members IDS` on it");
 }
 
 void HealthMonitor::refresh_warnings(net::Callback on_done) {

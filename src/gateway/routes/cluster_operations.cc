@@ -66,18 +66,13 @@ std::string encode_member_write(MemberId id, std::optional<std::string> value) {
   return write_set.SerializeAsString();
 }
 
-pb::Command make_address_operation(const Services& services, pb::Command::Kind kind, std::string_view type, MemberId id,
-                                   Json& fields) {
+pb::Command make_address_operation(pb::Command::Kind kind, std::string_view type, MemberId id, Json& fields) {
   if (!fields["address"].is_string()) throw_invalid_field("address", "must be a string of the form HOST:PORT");
   const auto endpoint = net::parse_member_endpoint(fields["address"].get<std::string>());
   if (!endpoint) throw_invalid_field("address", "is invalid: " + endpoint.error().message);
   fb::MemberT member;
   member.id = id;
   member.address = net::format_endpoint(*endpoint);
-  services.replica.get_state().records.scan_records(map::kMemberPrefix, {}, [&](auto, std::string_view value) {
-    if (const auto* other = map::decode_record<fb::Member>(value)) member.lineage = map::to_view(other->lineage());
-    return member.lineage.empty();
-  });
   auto command = make_operation(kind, {{"type", type}, {"id", id}, {"address", member.address}}, id);
   command.set_member_address(member.address);
   command.set_body(encode_member_write(id, map::encode_record(member)));
@@ -209,15 +204,14 @@ void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
 
 void handle_add_member(Services& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"id", "address"});
-  submit_command(
-      services, exchange,
-      make_address_operation(services, pb::Command::ADD_MEMBER, "member.add", get_member_id(fields, "id"), fields));
+  submit_command(services, exchange,
+                 make_address_operation(pb::Command::ADD_MEMBER, "member.add", get_member_id(fields, "id"), fields));
 }
 
 void handle_update_member(Services& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"address"});
   const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
-  auto command = make_address_operation(services, pb::Command::UPDATE_MEMBER, "member.update", id, fields);
+  auto command = make_address_operation(pb::Command::UPDATE_MEMBER, "member.update", id, fields);
   // Writing the stored value makes no epoch.
   const auto value = services.replica.get_state().records.find_record(map::make_member_key(id));
   if (const auto* member = map::decode_record<fb::Member>(value.value_or(""));

@@ -140,8 +140,8 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
           exchange_->caller.principal, make_result_request(exchange_->caller.principal, exchange_->request_id),
           [this, owner](const pb::ReplicaEvent& reply) {
             const auto& results = reply.results().results();
-            auto outcome = std::get<CommandAdmission::Finish>(admission_.handle_recorded_result(
-                results.empty() ? nullptr : &results.Get(0), reply.results().majority_recorded_index()));
+            auto outcome = std::get<CommandAdmission::Finish>(
+                admission_.handle_recorded_result(results.empty() ? nullptr : &results.Get(0)));
             if (reply.has_error() && outcome.answer.has_refused() && !outcome.answer.refused().retryable()) {
               return send_lookup_error(*exchange_, reply.error(), outcome.answer.refused().message());
             }

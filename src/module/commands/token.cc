@@ -3,6 +3,7 @@
 
 #include "base/encoding.h"
 #include "map/access.h"
+#include "map/token_hash.h"
 #include "module/commands/table.h"
 #include "module/token_scope.h"
 
@@ -60,7 +61,8 @@ struct Principal {
   Principal(const RecordReader& records, std::string_view name) {
     std::ignore =
         visit_decoded<fb::Token>(records, map::kTokenPrefix, [&](std::string_view key, const fb::Token& token) {
-          const bool is_permanent_admin = token.role() == fb::Role::Admin && token.expires_at_ms() == 0;
+          const bool is_permanent_admin = token.role() == fb::Role::Admin && token.expires_at_ms() == 0 &&
+                                          !map::is_void_token_hash(map::to_view(token.token_sha256()));
           if (map::to_view(token.name()) == name) {
             tokens.emplace_back(key, map::unpack_record(token));
             is_admin |= is_permanent_admin;
@@ -72,10 +74,9 @@ struct Principal {
         });
   }
 
-  // The token that was written last. A rotation also writes the previous one, which then expires first.
   const fb::TokenT& get_current_token() const {
     const auto get_rank = [](const auto& entry) {
-      return std::pair(entry.second.version, entry.second.expires_at_ms == 0 ? INT64_MAX : entry.second.expires_at_ms);
+      return map::get_token_rank(entry.second.version, entry.second.expires_at_ms);
     };
     return std::ranges::max_element(tokens, {}, get_rank)->second;
   }
@@ -94,7 +95,7 @@ struct Principal {
 
   std::vector<std::pair<std::string, fb::TokenT>> tokens;  // With their keys.
   size_t other_token_count = 0;
-  bool is_admin = false;  // Without an expiry, as in `has_other_admin`.
+  bool is_admin = false;  // With a secret and without an expiry, as in `has_other_admin`.
   bool has_other_admin = false;
 };
 

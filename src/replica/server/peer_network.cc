@@ -30,11 +30,6 @@ void PeerNetwork::connect_to_peers(const std::vector<pb::PaxosMember>& peers) {
   }
 }
 
-void PeerNetwork::shorten_retry_delay(MemberId peer_id) {
-  Peer& peer = peers_[peer_id];
-  peer.next_connect_time = std::min(peer.next_connect_time, net::Clock::now() + kReconnectDelay);
-}
-
 void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoint) {
   Peer& peer = peers_[peer_id];
   peer.outbound = net::connect_tls(loop_, tls_context_, endpoint);

@@ -24,8 +24,6 @@ class PeerNetwork {
   // Connects to each of `peers` whose retry delay has passed. It tries the address in the configuration file first, and
   // changes between that and the replicated address after each attempt that fails.
   void connect_to_peers(const std::vector<pb::PaxosMember>& peers);
-  // Repeats a refused connection attempt as early as a failed one.
-  void shorten_retry_delay(MemberId peer_id);
   void adopt_channel(std::unique_ptr<Channel> channel);
   void close_revoked_connections();
   // Drops the message if no connection is open, or if the peer does not read.

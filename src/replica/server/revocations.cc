@@ -2,13 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-
 #include "base/revocation.h"
+#include "compat/token_file.h"
 #include "os/files.h"
 #include "paxos/configuration.h"
 #include "replica/server/handshake.h"
-#include "replica/server/recorded_tokens.h"
 
 namespace clustermap::replica {
 namespace {
@@ -19,36 +17,45 @@ std::string read_contents(const std::filesystem::path& file) {
   return std::filesystem::exists(file) ? os::read_file(file) : "";
 }
 
-void write_revocations(const std::filesystem::path& member_directory, const RecordSet& records) {
-  pb::WriteSet write_set;
+RecordSet copy_revocations(const RecordSet& records) {
+  RecordSet revocations;
   records.scan_records(kRevocationPrefix, {}, [&](std::string_view key, std::string_view value) {
+    revocations.put_record(key, value);
+    return true;
+  });
+  return revocations;
+}
+
+// A restore may have missed this member's file, so a denied key stays in it until the member sees the denial lifted:
+// until `previous_revocations` have it and `revocations` do not. A damaged file is replaced.
+void write_revocations(const std::filesystem::path& member_directory, RecordSet revocations,
+                       const RecordSet& previous_revocations) {
+  const std::filesystem::path file = member_directory / kFileName;
+  const std::string previous_contents = read_contents(file);
+  pb::WriteSet write_set;
+  if (!write_set.ParseFromString(previous_contents)) write_set.Clear();
+  for (const pb::Write& write : write_set.writes()) {
+    if (write.key().starts_with(kRevocationPrefix) && is_key_sha256(write.key().substr(kRevocationPrefix.size())) &&
+        !previous_revocations.find_record(write.key()) && !revocations.find_record(write.key()))
+      revocations.put_record(write.key(), write.value());
+  }
+  write_set.Clear();
+  revocations.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
     add_write(*write_set.mutable_writes(), key, value);
     return true;
   });
-  const std::string contents = write_set.SerializeAsString();
-  const std::filesystem::path file = member_directory / kFileName;
-  if (contents != read_contents(file)) os::write_file(file, contents);
-}
-
-// Returns the message of a failure, or an empty string. A failure of one file does not affect the other.
-std::string write_files(const std::filesystem::path& member_directory, const RecordSet& records,
-                        CommandIndex command_index, CommandIndex change_index) {
-  std::string message;
-  const auto try_write = [&message](const auto& write_file) {
-    try {
-      write_file();
-    } catch (const std::system_error& error) {
-      message = error.what();
-    }
-  };
-  // Each file needs two fsyncs.
-  auto revocations_write = std::async([&] { write_revocations(member_directory, records); });
-  try_write([&] { record_tokens(member_directory, records, command_index, change_index); });
-  try_write([&] { revocations_write.get(); });
-  return message;
+  if (const std::string contents = write_set.SerializeAsString(); contents != previous_contents)
+    os::write_file(file, contents);
 }
 
 }  // namespace
+
+Revocations::Revocations(net::EventLoop& loop, const NodeConfig& config, net::TlsContext& tls_context, const Node& node)
+    : config_(config),
+      tls_context_(tls_context),
+      node_(node),
+      recorded_revocations_(copy_revocations(node.get_store().get_installed_records())),
+      writer_thread_(loop) {}
 
 Status Revocations::check_identity(const net::PeerIdentity& peer) const {
   const store::StateStore& store = node_.get_store();
@@ -63,44 +70,46 @@ Status Revocations::check_identity(const net::PeerIdentity& peer) const {
   return tls_context_.check_peer(peer, &store.get_installed_reader());
 }
 
-void Revocations::record_if_required() {
-  if (get_recorded_index() < required_index_ && write_error_.empty() &&
-      required_index_ <= node_.get_store().get_state().installed_command_index())
-    record_revocations();
-}
-
-void Revocations::record_revocations() {
+void Revocations::record_revocations(CommandIndex min_command_index) {
   const CommandIndex installed_index = node_.get_store().get_state().installed_command_index();
-  if (!node_.has_quorum() || recorded_index_ == installed_index || std::exchange(is_recording_, true)) return;
-  if (!recorded_index_) require_installed_index();
+  const bool is_current =
+      checked_index_ == installed_index && recorded_index_ >= std::min(min_command_index, installed_index);
+  if (!node_.has_quorum() || is_current || std::exchange(is_recording_, true)) return;
+  const RecordSet records = node_.get_store().get_installed_records();
   writer_thread_.run_task(
-      [directory = config_.file.parent_path(), records = node_.get_store().get_installed_records(), installed_index,
-       change_index = required_index_] { return write_files(directory, records, installed_index, change_index); },
-      [this, installed_index](const std::string& error) {
+      [=, this, directory = config_.file.parent_path()]() -> Result<CommandIndex> {
+        try {
+          const RecordSet revocations = copy_revocations(records);
+          write_revocations(directory, revocations, recorded_revocations_);
+          recorded_revocations_ = revocations;
+          return compat::write_token_file(directory, records, installed_index, min_command_index);
+        } catch (const std::system_error& error) {
+          return Error{ErrorCode::kUnknown, error.what()};
+        }
+      },
+      [=, this](const Result<CommandIndex>& recorded_index) {
         is_recording_ = false;
-        if (error.empty()) recorded_index_ = installed_index;
-        if (std::exchange(write_error_, error).empty() && !error.empty())
-          spdlog::error("revocations_not_recorded error={}", error);
+        if (!recorded_index) {
+          if (std::exchange(write_error_, recorded_index.error().message).empty())
+            spdlog::error("revocations_not_recorded error={}", write_error_);
+          return;
+        }
+        write_error_.clear();
+        recorded_index_ = *recorded_index;
+        checked_index_ = installed_index;
       });
 }
 
-void remove_lifted_revocations(const std::filesystem::path& member_directory, const RecordSet& records) {
-  const pb::WriteSet recorded = read_recorded_revocations(member_directory);
-  RecordSet kept;
-  for (const pb::Write& write : recorded.writes()) {
-    if (records.find_record(write.key())) kept.put_record(write.key(), write.value());
-  }
-  write_revocations(member_directory, kept);
-}
-
-pb::WriteSet read_recorded_revocations(const std::filesystem::path& member_directory) {
+RecordSet read_recorded_revocations(const std::filesystem::path& member_directory) {
   const std::filesystem::path file = member_directory / kFileName;
   pb::WriteSet write_set;
   const auto is_revocation = [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); };
   if (!write_set.ParseFromString(read_contents(file)) || !std::ranges::all_of(write_set.writes(), is_revocation)) {
     throw std::runtime_error(file.string() + " is damaged; replace it with another member's, or delete it");
   }
-  return write_set;
+  RecordSet revocations;
+  apply_writes(revocations, write_set.writes());
+  return revocations;
 }
 
 }  // namespace clustermap::replica

@@ -80,7 +80,7 @@ pb::ReplicaEvent::Results list_results(const store::History& history, Request::L
 }
 
 HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_epoch, CommandIndex last_index,
-                                        CommandIndex majority_recorded_index, const Request& request,
+                                        const Request& request,
                                         const std::shared_ptr<const store::RecoveredEpochs>& recovered_epochs,
                                         store::TimestampIndex& timestamp_index, const store::History& history) {
   pb::ReplicaEvent event;
@@ -97,7 +97,6 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
     *event.mutable_results() = list_results(history, request.list_results(), last_index, timestamp_index);
   } else if (request.has_get_result()) {
     pb::ReplicaEvent::Results& results = *event.mutable_results();
-    results.set_majority_recorded_index(majority_recorded_index);
     const std::string key =
         store::make_request_key(request.get_result().principal(), request.get_result().request_id());
     if (auto result = history.find_result(key)) *results.add_results() = std::move(*result);
@@ -111,11 +110,11 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
 }  // namespace
 
 RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers,
-                         RevocationGate& revocation_gate, net::Callback on_node_input, net::Callback on_barrier_passed)
+                         CommandSubmitter submit_commands, net::Callback on_node_input, net::Callback on_barrier_passed)
     : member_id_(member_id),
       node_(node),
       peers_(peers),
-      revocation_gate_(revocation_gate),
+      submit_commands_(std::move(submit_commands)),
       on_node_input_(std::move(on_node_input)),
       on_barrier_passed_(std::move(on_barrier_passed)),
       // A message for a connection of an earlier process must reach nobody.
@@ -157,12 +156,11 @@ void RoleService::handle_request(SessionId id, RoleConnection& role_connection, 
     case Request::kRoutedMessage:
       return route_message(id, std::move(*request.mutable_routed_message()));
     case Request::kSubmit:
-      revocation_gate_.submit_commands(std::move(*request.mutable_submit()),
-                                       [this, id, tag](pb::ReplicaEvent::SubmitReply reply) {
-                                         pb::ReplicaEvent event;
-                                         *event.mutable_submit_reply() = std::move(reply);
-                                         send_reply(id, tag, std::move(event));
-                                       });
+      submit_commands_(std::move(*request.mutable_submit()), [this, id, tag](pb::ReplicaEvent::SubmitReply reply) {
+        pb::ReplicaEvent event;
+        *event.mutable_submit_reply() = std::move(reply);
+        send_reply(id, tag, std::move(event));
+      });
       return on_node_input_();
     case Request::kReadBarrier:
       node_.wait_for_read_barrier(role_connection.get_stage(),
@@ -219,12 +217,12 @@ void RoleService::read_history(SessionId id, const Request& request) {
   const CommandIndex last_index =
       role_connection.role == pb::ROLE_GATEWAY ? node_.get_synced_command_index() : CommandIndex(UINT64_MAX);
   HistoryThread& thread = role_connection.role == pb::ROLE_RELAY ? relay_history_thread_ : history_thread_;
-  thread.add_read(
-      std::bind_front(make_history_reply, member_id_, newest_epoch, last_index, node_.get_majority_recorded_index(),
-                      request, recovered_epochs_, std::ref(timestamp_index_)),
-      [this, id](const google::protobuf::MessageLite& reply) {
-        if (role_connections_.contains(id)) role_connections_.at(id).channel->connection->send_message(reply);
-      });
+  thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, last_index, request, recovered_epochs_,
+                                  std::ref(timestamp_index_)),
+                  [this, id](const google::protobuf::MessageLite& reply) {
+                    if (role_connections_.contains(id))
+                      role_connections_.at(id).channel->connection->send_message(reply);
+                  });
 }
 
 void RoleService::send_backup_chunk(SessionId id, const Request& request,

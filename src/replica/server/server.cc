@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "base/system_keys.h"
+#include "base/generation.h"
 #include "replica/server/member_files.h"
 
 namespace clustermap::replica {
@@ -40,8 +40,8 @@ Server::Server(const NodeConfig& config, NodeOptions options)
       worker_(loop_, config.module_directory, make_worker_handlers()),
       peers_(loop_, tls_context_, config, make_peer_handlers()),
       roles_(
-          loop_, config.member_id, node_, peers_, revocation_gate_, [this] { schedule_flush(); },
-          [this] { publish_status_if_reconfigured(); }),
+          loop_, config.member_id, node_, peers_, std::bind_front(&Server::submit_commands, this),
+          [this] { schedule_flush(); }, [this] { publish_status_if_reconfigured(); }),
       listener_(loop_, tls_context_, config, check_peer_, std::bind_front(&Server::adopt_channel, this)) {}
 
 Server::Exit Server::run_event_loop(paxos::Ballot superseding_ballot) {
@@ -93,7 +93,7 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
                 if (message.has_routed_message()) {
                   return roles_.deliver_routed_message(std::move(*message.mutable_routed_message()));
                 }
-                if (revocation_gate_.try_handle_message(sender_id, message)) return schedule_flush();
+                if (token_file_gate_.try_handle_message(sender_id, message)) return schedule_flush();
                 node_.handle_peer_message(sender_id, std::move(message));
                 // The reply leaves before the flush, which installs and seals the results that arrived with it.
                 node_.deliver_replies();
@@ -111,6 +111,19 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
 void Server::adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel) {
   if (role == pb::ROLE_REPLICA) return peers_.adopt_channel(std::move(channel));
   roles_.adopt_channel(role, std::move(channel), get_status());
+}
+
+void Server::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
+  if (!message.has_status() || !token_file_gate_.has_overdue_request()) return peers_.send_message(peer_id, message);
+  pb::PeerMessage copy = message;
+  copy.mutable_status()->clear_offered_module();
+  peers_.send_message(peer_id, copy);
+}
+
+void Server::submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
+  if (!has_generation(node_.get_store().get_installed_reader()))
+    on_reply = token_file_gate_.delay_reply(submit, node_.get_slow_disk_margin(), std::move(on_reply));
+  node_.submit_commands(std::move(submit), std::move(on_reply));
 }
 
 void Server::handle_storage_failure(const std::exception_ptr& failure) {
@@ -135,15 +148,11 @@ void Server::add_read(HistoryThread& thread, const HistoryReader& reader, const 
 void Server::publish_update(Stage stage, const pb::StateUpdate& update) {
   if (stage == Stage::kChosen && update.has_delta()) published_epoch_file_.record_delta(update.delta());
   roles_.publish_update(stage, update);
-  const auto is_token = [](const pb::Write& write) { return write.key().starts_with(kTokenKeyPrefix); };
-  if (stage == Stage::kChosen && std::ranges::any_of(update.system_writes(), is_token))
-    revocations_.require_installed_index();
 }
 
 void Server::publish_snapshot(Stage stage) {
   if (stage == Stage::kChosen) published_epoch_file_.record_snapshot();
   roles_.publish_snapshot(stage);
-  revocations_.require_installed_index();
 }
 
 void Server::schedule_flush() {
@@ -158,10 +167,10 @@ void Server::flush_node() {
   node_.advance_time(elapsed_time);
   node_.flush_effects();
   published_epoch_file_.drop_synced_deltas();
-  revocations_.record_if_required();
-  const CommandIndex majority_recorded_index = node_.get_majority_recorded_index();
-  revocation_gate_.send_due_messages();
-  if (node_.get_majority_recorded_index() != majority_recorded_index) schedule_flush();
+  if (revocations_.get_recorded_index() < token_file_gate_.get_required_index() &&
+      revocations_.get_write_error().empty())
+    revocations_.record_revocations(token_file_gate_.get_required_index());
+  token_file_gate_.send_due_messages(node_.get_core().get_configuration(), revocations_.get_recorded_index());
   if (checked_access_version_ != node_.get_access_version()) close_revoked_connections();
   const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
   poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());
@@ -198,13 +207,13 @@ void Server::handle_tick() {
   schedule_flush();
   if (net::Clock::now() >= next_status_time_) {
     close_revoked_connections();  // For the local deny list.
-    revocations_.record_revocations();
+    revocations_.record_revocations(token_file_gate_.get_required_index());
     publish_status();
   }
   if (!shutdown_deadline_) return;
   const bool is_leader = node_.get_leader_id() == config_.member_id;
   const bool awaits_successor = is_transferring_ && (is_leader || node_.get_leader_id() == 0);
-  if ((!awaits_successor && !node_.has_open_submissions() && revocation_gate_.is_idle()) ||
+  if ((!awaits_successor && !node_.has_open_submissions() && token_file_gate_.is_idle()) ||
       net::Clock::now() >= *shutdown_deadline_)
     loop_.stop();
 }
@@ -241,7 +250,7 @@ pb::ReplicaStatus Server::get_status() const {
   }
   if (!revocations_.get_write_error().empty()) {
     add_warning(status, "revocations_not_recorded", revocations_.get_write_error(),
-                "repair the member's directory; until then, a restore without a store may revive revoked credentials");
+                "repair the member's directory; until then, a restore without a store may revive denied keys");
   }
   if (const auto names = listener_.list_outdated_relays(); !names.empty()) {
     add_warning(
