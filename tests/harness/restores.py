@@ -9,6 +9,9 @@ from typing import Any
 
 from harness.cluster import BINARY_DIRECTORY, Cluster, Member
 from harness.clustermapctl import Clustermapctl
+from harness.tokens import hash_token
+
+ACCEPT_EVERY_LOSS = f"--accept-loss --discard-through {1 << 52}"
 
 
 def save_backup(cluster: Cluster, file: Path) -> Path:
@@ -37,9 +40,15 @@ def run_restore(member: Member, *arguments: object, exit_code: int = 0) -> "subp
     return process
 
 
-def finish_restore(cluster: Cluster, options: str = "--accept-loss --discard-through 4503599627370496") -> None:
-    """By default, accepts every loss."""
+def finish_restore(cluster: Cluster, options: str = ACCEPT_EVERY_LOSS) -> None:
     Clustermapctl(cluster).run_command(f"restore finish {options}")
+
+
+def reinstate_admin_token(cluster: Cluster, secret: str) -> None:
+    """Gives the token `admin` its previous secret again, with which the cluster's running clients continue."""
+    cluster.apply_command({"type": "token.rotate", "name": "admin", "token_sha256": hash_token(secret)})
+    cluster.admin_token = secret
+    (cluster.directory / "admin.token").write_text(f"{secret}\n")
 
 
 def restore_cluster(
@@ -52,8 +61,10 @@ def restore_cluster(
     """Kills all members, deletes the data directories of all but `kept_members`, and restores on `member`.
 
     That is by default the first. Starts the new generation's members, which replace `cluster.members`, and returns the
-    printed summary with the field `warnings`. The flag `pause` stays set.
+    printed summary with the field `warnings`. With `finishes`, it then accepts every loss and reinstates the admin token.
+    The flag `pause` stays set.
     """
+    previous_token = cluster.admin_token
     cluster.kill_nodes()
     for lost_member in set(cluster.members) - set(kept_members):
         erase_member(lost_member, keeps_side_files=True)
@@ -63,4 +74,5 @@ def restore_cluster(
     cluster.start()
     if finishes:
         finish_restore(cluster)
+        reinstate_admin_token(cluster, previous_token)
     return summary

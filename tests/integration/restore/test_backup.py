@@ -1,29 +1,22 @@
-"""Online backup and offline restore."""
+"""Saving and inspecting a backup, and the state that its restore has."""
 
 import json
-import shutil
-import subprocess
 
 import pytest
 
 from clustermap.subscriber import Subscriber
-from harness import BINARY_DIRECTORY
-from harness.replica_connection import create_daemons, list_daemon_ids, read_replica_status, wait_for_warning
+from harness.replica_connection import create_daemons, list_daemon_ids, wait_for_warning
+from harness.restores import restore_cluster, save_backup
 from harness.subscribers import grant_client
+from integration.restore.support import create_pool, expect_backup_error, list_items, list_values
 
 
 def run_backup_command(cluster, *arguments):
     return json.loads(cluster.run_program("backup", *arguments))
 
 
-def expect_backup_error(*arguments):
-    process = subprocess.run([BINARY_DIRECTORY / "clustermapd", "backup", *arguments], capture_output=True, text=True)
-    assert process.returncode == 1
-    return process.stderr
-
-
-@pytest.mark.parametrize("source", ["backup", "survivor"])
-def test_restored_cluster_continues_above_the_epochs_of_its_subscribers(create_cluster, tmp_path, source):
+@pytest.mark.parametrize("source", ["backup", "store"])
+def test_restored_cluster_keeps_its_source_and_continues_above_its_subscribers(create_cluster, tmp_path, source):
     cluster = create_cluster(member_count=3)
     member, *other_members = cluster.members
     with Subscriber(cluster.client_config_file, grant_client(cluster, "vm")) as subscriber:
@@ -36,45 +29,38 @@ def test_restored_cluster_continues_above_the_epochs_of_its_subscribers(create_c
 
         for _ in range(2):
             cluster.wait_for_convergence()
-            cluster.kill_nodes()
-            for lost_member in cluster.members if source == "backup" else other_members:
-                shutil.rmtree(lost_member.data_directory)
-            arguments = ["--file", tmp_path / "backup"] if source == "backup" else ["--from-survivor"]
-            epoch = run_backup_command(cluster, "restore", "--config", member.config_file, *arguments)["epoch"]
-            assert epoch > subscriber.state.epoch
-            cluster.start()
+            if source == "backup":
+                summary = restore_cluster(cluster, "--file", tmp_path / "backup")
+            else:
+                summary = restore_cluster(cluster, kept_members=[member])
+            assert summary["epoch"] > lost_epoch
+            assert member.get_status()["generation"] == summary["generation"]
+            epoch, epoch_hash = cluster.wait_for_convergence()
             subscriber.wait_for_epoch(epoch)
-            assert cluster.wait_for_convergence() == (epoch, subscriber.state.hash.hex())
-            assert [flag["flag"] for flag in other_members[0].get("/v1/flags").json["items"]] == ["pause"]
+            assert (subscriber.state.epoch, subscriber.state.hash.hex()) == (epoch, epoch_hash)
+            assert list_values(cluster, "flags", "flag") == ["pause"]
             assert list_daemon_ids(other_members[1]) == list(range(10 if source == "backup" else 15))
             assert [other.get(f"/v1/barrier?epoch={lost_epoch}").status for other in cluster.members] == [410] * 3
             assert create_daemons(cluster, [9]) == last_answer
+            lost_epoch = epoch
         assert create_daemons(cluster, [20])["epoch"] == epoch + 1
 
 
-def test_member_with_the_old_history_halts_and_keeps_its_data(create_cluster, tmp_path):
-    cluster = create_cluster(member_count=3)
-    restored, _, old = cluster.members
-    run_backup_command(cluster, "save", "--config", restored.config_file, tmp_path / "backup")
+def test_lost_pool_keeps_its_id_and_the_audit_trail_shows_the_restore(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
     create_daemons(cluster, range(3))
-    old_epoch, _ = cluster.wait_for_convergence()
-    cluster.kill_nodes()
-    for member in cluster.members:
-        member.data_directory.rename(member.directory / "old-data")
-    old_progress = (old.directory / "progress.bin").read_bytes()
-    run_backup_command(cluster, "restore", "--config", restored.config_file, "--file", tmp_path / "backup")
-    cluster.start()
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    lost_pool = create_pool(cluster, "lost")
+    summary = restore_cluster(cluster, "--file", backup_file)
+    assert create_pool(cluster, "new")["id"] > lost_pool["id"]
 
-    old.kill()
-    shutil.rmtree(old.data_directory)
-    (old.directory / "old-data").rename(old.data_directory)
-    (old.directory / "progress.bin").write_bytes(old_progress)
-    old.start()
-    wait_for_warning(old, "history_diverged")
-    create_daemons(cluster, [7])
-    assert list_daemon_ids(restored) == [7]
-    status = read_replica_status(old)
-    assert not status.quorum and status.metrics["store_retained_epochs"] == old_epoch
+    items = list_items(cluster, "commands")
+    index = [item["log_index"] for item in items].index(summary["log_index"])
+    assert [item["request_id"] for item in items[:index][-3:]] == ["create-0", "create-1", "create-2"]
+    assert json.loads(items[index]["body"])["type"] == "cluster.restore"
+    assert (items[index]["principal"], items[index]["epoch"]) == ("@local", summary["epoch"])
+    assert list_items(cluster, f"commands?since={summary['log_index']}") == items[index:]
+    assert create_pool(cluster, "lost", id=lost_pool["id"])["id"] == lost_pool["id"]
 
 
 def test_backup_errors_name_their_cause_and_change_nothing(create_cluster, tmp_path):
@@ -101,3 +87,12 @@ def test_backup_errors_name_their_cause_and_change_nothing(create_cluster, tmp_p
     other_config_file = create_cluster(member_count=1, start=False).members[0].config_file
     assert cluster.cluster_id in expect_backup_error("restore", "--config", other_config_file, "--file", backup_file)
     assert list_daemon_ids(cluster.start()) == [1]
+
+
+def test_stale_backup_is_kept_and_exits_nonzero(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    member = cluster.members[0]
+    cluster.kill_nodes(cluster.members[1:])
+    wait_for_warning(member, "no_quorum")
+    assert "no quorum" in expect_backup_error("save", "--config", member.config_file, tmp_path / "backup")
+    assert run_backup_command(cluster, "inspect", tmp_path / "backup")["stale"]

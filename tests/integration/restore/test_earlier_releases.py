@@ -1,0 +1,65 @@
+"""The backups, stores and caches of releases 0.1 to 0.5 restore to a finalized cluster of this one."""
+
+import pytest
+
+from harness.fixtures import extract_fixture, replace_cluster_id
+from harness.load import list_items
+from harness.restores import restore_cluster, run_restore
+from harness.upgrades import contains_fields
+from integration.restore.support import FENCE, create_pool, list_values
+
+ARCHIVES = ["backup-and-cache-v1", *(f"member-backup-and-cache-v{minor}" for minor in range(2, 6))]
+STAGES = ["original", "restored-once", "restored-twice"]
+# The restore writes these itself.
+REPLACED_PATHS = ("tokens", "flags", "members", "revocations")
+
+
+def load_fixture(create_cluster, tmp_path, archive):
+    expected = extract_fixture(f"{archive}.tar.xz", tmp_path / "fixture")
+    cluster = create_cluster(member_count=1, start=False)
+    replace_cluster_id(cluster, expected["cluster_id"])
+    return cluster, expected, tmp_path / "fixture"
+
+
+def check_restored_cluster(cluster, inputs, expected_records):
+    restore_cluster(cluster, *inputs, "--members", 1, finishes=False)
+    (member,) = cluster.members
+    for path in expected_records.keys() - REPLACED_PATHS:
+        items = list_items(member, f"/v1/{path}")
+        if path == "daemons":
+            items = [member.get(f"/v1/daemons/{item['id']}").json["item"] for item in items]
+        assert contains_fields(items, expected_records[path]), path
+    for path, field in (("tokens", "name"), ("revocations", "subject")):
+        assert {item[field] for item in expected_records.get(path, [])} <= set(list_values(cluster, path, field))
+    upgrade = member.get("/v1/upgrade").json
+    assert not upgrade["pending"] and upgrade["active_module"] in cluster.run_program("--version")
+    cluster.apply_command(FENCE)
+    create_pool(cluster, "restored")
+
+
+@pytest.mark.parametrize("source", ["backup", "cache"])
+@pytest.mark.parametrize("archive", ARCHIVES)
+def test_backup_and_cache_are_restored(create_cluster, tmp_path, archive, source):
+    cluster, expected, directory = load_fixture(create_cluster, tmp_path, archive)
+    inputs = ["--file", directory / "backup"]
+    if source == "cache":
+        inputs += ["--cache", directory / "cache"]
+        assert "release 0.5 or earlier" in run_restore(cluster.members[0], *inputs, exit_code=1).stderr
+        inputs += ["--source", directory / "cache"]
+    check_restored_cluster(cluster, inputs, expected[f"{source}_records"])
+
+
+@pytest.mark.parametrize("archive", ARCHIVES[1:])
+def test_store_is_restored(create_cluster, tmp_path, archive):
+    cluster, expected, directory = load_fixture(create_cluster, tmp_path, archive)
+    check_restored_cluster(cluster, ["--member-dir", directory / "member"], expected["cache_records"])
+
+
+@pytest.mark.parametrize("stage", STAGES)
+def test_named_store_is_restored_with_the_denied_keys_of_all_others(create_cluster, tmp_path, stage):
+    cluster, expected, directory = load_fixture(create_cluster, tmp_path, "five-members-and-restores-v5")
+    inputs = ["--member-dir", *directory.glob("*/member-*"), "--source", directory / stage / "member-1"]
+    check_restored_cluster(cluster, inputs, expected[stage]["newest"]["records"])
+    assert {str(number) * 64 for number in (1, 2, 3)} <= set(list_values(cluster, "revocations", "subject"))
+    for secret in (expected["admin_token"], *expected["tokens"].values()):
+        assert cluster.members[0].get("/v1/pools", token=secret).status == 401

@@ -1,0 +1,108 @@
+"""Log entries that a store has accepted, and does not know to be chosen."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness import wait_until
+from harness.agents import create_key_file
+from harness.restores import erase_member, restore_cluster, run_restore, save_backup
+from integration.restore.support import copy_directory, list_items, write_cache
+
+ASSIGNMENT = {"type": "client.assign", "name": "vm", "instance_ids": ["destination"], "force": True}
+REQUEST_ID = "pending"
+
+
+@pytest.fixture
+def cluster(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    key = create_key_file(tmp_path / "key.pem")
+    cluster.apply_command({"type": "client.grant", "name": "vm", "public_keys": [key], "pools": {}})
+    cluster.apply_command(ASSIGNMENT | {"instance_ids": ["source"]})
+    return cluster
+
+
+def copy_paused_member(member, directory):
+    """Returns a copy of the files that a crash would leave."""
+    member.send_signal(signal.SIGSTOP)
+    command = ["pgrep", "--lightweight", "--pgroup", str(member.process.pid), "--runstates", "D,R,S"]
+    wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 1, "the stop of every thread")
+    copy_directory(member, directory)
+    member.send_signal(signal.SIGCONT)
+    return directory
+
+
+def create_pending_entry(cluster, tmp_path, is_chosen):
+    """Returns the directory of a member that has accepted the result of ASSIGNMENT, and has not applied it.
+
+    Unless `is_chosen`, `cluster` continues in a later ballot, in which the request is cancelled.
+    """
+    member = cluster.members[0]
+    earlier_directory = copy_paused_member(member, tmp_path / "earlier")
+    cluster.apply_command(ASSIGNMENT, request_id=REQUEST_ID)
+    cluster.wait_for_convergence()
+    member.kill()
+    directory = shutil.copytree(earlier_directory, tmp_path / "accepting")
+    log_file = max((directory / "data/store").glob("*.log"))
+    contents = (member.data_directory / "store" / log_file.name).read_bytes()
+    # The entry with the result is the first to have the client's key, and the write that applies it is the second.
+    result_offset = contents.index(b"a/client/vm", contents.index(b'"destination"'))
+    log_file.write_bytes(contents)
+    os.truncate(log_file, contents.index(b"a/client/vm", result_offset + 1))
+    if not is_chosen:
+        member.delete_memory_files()
+        shutil.rmtree(member.directory)
+        shutil.copytree(earlier_directory, member.directory)
+        cluster.run_program("member", "adopt", "--config", member.config_file)
+    cluster.start()
+    if not is_chosen:
+        target = f"/v1/commands/{REQUEST_ID}/cancel"
+        wait_until(lambda: member.send_request("POST", target).status == 409, "the cancellation")
+    return directory
+
+
+def get_assigned_instances(cluster):
+    return list_items(cluster, "clients")[-1]["instance_ids"]
+
+
+@pytest.mark.parametrize("decision, expected_instance", [("apply", "destination"), ("discard", "source")])
+def test_operator_applies_or_discards_the_listed_entries(cluster, tmp_path, decision, expected_instance):
+    (member,) = cluster.members
+    inputs = ["--file", save_backup(cluster, tmp_path / "backup")]
+    inputs += ["--member-dir", create_pending_entry(cluster, tmp_path, is_chosen=True)]
+    erase_member(member)
+    message = run_restore(member, *inputs, exit_code=1).stderr
+    assert "--pending-entries" in message and f'request id "{REQUEST_ID}"' in message and "destination" in message
+
+    assert REQUEST_ID in restore_cluster(cluster, *inputs, "--pending-entries", decision)["warnings"]
+    assert get_assigned_instances(cluster) == [expected_instance]
+    assert member.get(f"/v1/commands/{REQUEST_ID}").status == (200 if decision == "apply" else 404)
+
+
+@pytest.mark.parametrize("evidence", ["cache", "backup"])
+@pytest.mark.parametrize("is_chosen", [False, True])
+def test_later_input_decides_whether_an_entry_was_chosen(cluster, tmp_path, is_chosen, evidence):
+    inputs = ["--member-dir", create_pending_entry(cluster, tmp_path, is_chosen)]
+    if evidence == "cache":
+        write_cache(cluster, tmp_path / "cache")
+        inputs += ["--cache", tmp_path / "cache"]
+    else:
+        inputs += ["--file", save_backup(cluster, tmp_path / "backup")]
+    erase_member(cluster.members[0])
+    restore_cluster(cluster, *inputs)
+    assert get_assigned_instances(cluster) == ["destination" if is_chosen else "source"]
+
+
+def test_higher_ballot_of_another_generation_drops_no_acknowledged_entry(cluster, tmp_path):
+    (member,) = cluster.members
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    directory = create_pending_entry(cluster, tmp_path, is_chosen=True)
+    restore_cluster(cluster, "--file", backup_file)
+    member.kill()
+    inputs = ["--member-dir", directory, "--source", directory]
+    assert REQUEST_ID in run_restore(member, *inputs, exit_code=1).stderr
+    restore_cluster(cluster, *inputs, "--pending-entries", "apply", kept_members=[member])
+    assert get_assigned_instances(cluster) == ["destination"]
