@@ -4,6 +4,7 @@
 
 #include "base/encoding.h"
 #include "base/features.h"
+#include "base/generation.h"
 #include "base/revocation.h"
 #include "map/access.h"
 #include "map/acting_sets.h"
@@ -370,7 +371,14 @@ void write_item(JsonWriter& writer, const RecordReader& records, std::string_vie
                 const ItemDetails* details) {
   const ItemType* type = find_item_type(key);
   writer.begin_object();
-  if (type == nullptr || !type->write_fields(writer, records, value, details)) writer.write_field("undecodable", true);
+  if (is_generation_record(key)) {
+    if (const auto generation = decode_generation(value); generation && *generation) {
+      writer.write_field("number", generation->number);
+      writer.write_field("id", std::string_view(generation->id));
+    }
+  } else if (type == nullptr || !type->write_fields(writer, records, value, details)) {
+    writer.write_field("undecodable", true);
+  }
   writer.end_object();
 }
 
@@ -385,7 +393,7 @@ void write_change_fields(JsonWriter& writer, const RecordReader& records, std::s
                          std::optional<std::string_view> value) {
   writer.write_field("key", key);
   const ItemType* type = find_item_type(key);
-  writer.write_field("kind", type == nullptr ? "unknown" : type->kind);
+  writer.write_field("kind", type != nullptr ? type->kind : (is_generation_record(key) ? "generation" : "unknown"));
   writer.write_field("operation", value ? "put" : "delete");
   writer.write_key("item");
   value ? write_item(writer, records, key, *value) : writer.write_value(std::nullopt);

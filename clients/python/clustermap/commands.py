@@ -170,6 +170,14 @@ class DaemonMarkLost(TypedDict):
     force: NotRequired[bool]
 
 
+class DaemonSetKey(TypedDict):
+    type: Literal["daemon.set_key"]
+    id: int
+    public_key: NotRequired[str]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 class OverrideSet(TypedDict):
     type: Literal["override.set"]
     pool: str
@@ -388,6 +396,7 @@ Command = (
     | DaemonReleaseDisk
     | DaemonRestoreDisk
     | DaemonMarkLost
+    | DaemonSetKey
     | OverrideSet
     | OverrideRemove
     | PoolCreate

@@ -1,10 +1,12 @@
 """Runs one operation, prints its result or error, and chooses the exit code."""
 
+import contextlib
 import gc
 import os
 import shlex
 import signal
 import sys
+from pathlib import Path
 
 from clustermap import errors
 from clustermapctl import output
@@ -78,12 +80,21 @@ def _run_operation(invocation: Invocation) -> int:
         return _report_error(invocation, error)
     if document is None:
         return 0
+    if document.get("epoch") and invocation.operation.route:
+        _delete_start_permits(invocation)
     if invocation.options.output == "json":
         output.print_json(document)
     else:
         output.print_lines(invocation.operation.render(document))
     _warn_if_stale(document)
     return _EXIT_LOCAL_FAILURE if document.get("reproduced") is False else invocation.exit_code
+
+
+def _delete_start_permits(invocation: Invocation) -> None:
+    """The cluster has started, so members that are installed again from the kept cluster directory must not."""
+    for file in Path(invocation.client.config.ca_file).parent.glob("member-*/start.permit"):
+        with contextlib.suppress(OSError):
+            file.unlink()
 
 
 def _warn_if_stale(document: dict[str, object]) -> None:

@@ -96,6 +96,7 @@ def render_status(status: Any) -> list[str]:
         "quorum": f"{format_value(status['quorum'])} ({reachable_count} of {len(status['members'])} members reachable)",
         "leader": status["leader_id"],
         "epoch": f"{status['epoch']} (hash {status['hash'][:SHORT_HASH_LENGTH]})",
+        "generation": (status.get("generation") or {}).get("number"),
         "module": status["active_module"][:SHORT_HASH_LENGTH],
         "answered by": f"member {status['member_id']}",
     }

@@ -11,6 +11,7 @@ constexpr std::string_view kCriticalCodes[] = {
     "daemons_full",         // Writes to their PGs fail.
     "data_lost",            // No write is accepted until a restore.
     "feed_held",            // Subscribers receive no epoch.
+    "generation_conflict",  // A member has missed a restore.
     "history_conflict",     // Members hold different histories.
     "history_diverged",     // This member's log differs from the committed one.
     "module_failing",       // The module may refuse every command.
@@ -19,7 +20,9 @@ constexpr std::string_view kCriticalCodes[] = {
     "pgs_inactive",         // They serve no requests.
     "record_quarantined",   // Snapshots may be unavailable.
     "request_ids_missing",  // Writes fail.
+    "restoring",            // Subscribers receive no epoch.
     "result_diverged",      // This member computes other results than the committed ones.
+    "start_not_permitted",  // No write is accepted.
     "storage_failed",       // This member cannot vote.
     "subscriber_diverged",  // A subscriber holds an epoch of another history.
 };

@@ -7,12 +7,14 @@ namespace clustermap::module {
 
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
     kBlocklistCommands, kFlagCommands, kAttributeCommands, kTokenCommands, kRelayCommands, kAgentCommands,
-    kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kRetiredDiskCommands, kNextOnlyCommands;
+    kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kRetiredDiskCommands, kRemovedKeyCommands,
+    kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands,    &kRetiredDiskCommands, &kLivenessCommands,
-    &kOverrideCommands, &kPoolCommands,      &kFlagCommands,      &kAttributeCommands,   &kTokenCommands,
-    &kRelayCommands,    &kAgentCommands,     &kActingSetCommands, &kAliveEpochCommands,  &kFeatureCommands,
+    &kClientCommands,     &kBlocklistCommands, &kDaemonCommands,     &kRetiredDiskCommands,
+    &kRemovedKeyCommands, &kLivenessCommands,  &kOverrideCommands,   &kPoolCommands,
+    &kFlagCommands,       &kAttributeCommands, &kTokenCommands,      &kRelayCommands,
+    &kAgentCommands,      &kActingSetCommands, &kAliveEpochCommands, &kFeatureCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif
