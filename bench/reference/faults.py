@@ -13,6 +13,7 @@ from functools import partial
 from harness import Cluster
 from harness.cluster import MEMBER_PORT_COUNT, Member
 from harness.clustermapctl import Clustermapctl
+from harness.restores import finish_restore, reinstate_admin_token, run_restore
 from harness.waiting import wait_until
 from reference.fleet_control import FleetControl
 from reference.packet_loss import drop_packets
@@ -185,8 +186,8 @@ def restart_without_caches(fleet: FleetControl) -> Injection:
     return start_members(fleet.cluster)
 
 
-def restore_from_survivor(fleet: FleetControl) -> Injection:
-    """The leader stops last and survives, because the simulator's checks permit no loss of an acknowledged command."""
+def restore_from_leader(fleet: FleetControl) -> Injection:
+    """The leader stops last and keeps its store, because the simulator permits no loss of an acknowledged command."""
     cluster = fleet.cluster
     leader = cluster.wait_for_leader()
     followers = [member for member in cluster.members if member is not leader]
@@ -195,8 +196,12 @@ def restore_from_survivor(fleet: FleetControl) -> Injection:
     leader.terminate()
     for member in followers:
         shutil.rmtree(member.data_directory)
-    cluster.run_program("backup", "restore", "--config", leader.config_file, "--from-survivor")
-    return start_members(cluster)
+    previous_token = cluster.admin_token
+    run_restore(leader, "--pending-entries", "apply")
+    injection = start_members(cluster)
+    reinstate_admin_token(cluster, previous_token)
+    finish_restore(cluster, "--accept-loss")
+    return injection
 
 
 def repeat_faults(fleet: FleetControl) -> Injection:
@@ -235,5 +240,5 @@ def list_faults(duration_s: int, outage_s: int) -> dict[str, Fault]:
         "rolling-restart": restart_members_in_turn,
         "repeated-faults": repeat_faults,
         "long-outage": partial(restart_all_members, outage_s=outage_s),
-        "restore": restore_from_survivor,
+        "restore": restore_from_leader,
     }

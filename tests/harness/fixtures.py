@@ -17,6 +17,7 @@ from harness.agents import create_key_file
 from harness.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, Member
 from harness.library import LineProcess
 from harness.load import list_items
+from harness.restores import restore_cluster
 from harness.tokens import create_token, hash_token
 from harness.upgrades import LIST_PATHS
 from harness.waiting import wait_until
@@ -88,8 +89,7 @@ class FixtureWriter(contextlib.ExitStack):
         self.cluster.start()
         self.apply_command("pool.create", name="archive", pg_count=4, erasure={"k": 2, "m": 1})
         self.member.terminate()
-        self.cluster.run_program("backup", "restore", "--config", self.member.config_file, "--from-survivor")
-        self.cluster.start()
+        restore_cluster(self.cluster, kept_members=[self.member])
         self.apply_command("flag.unset", flag="pause", scope="cluster")
 
     def add_daemons(self) -> None:

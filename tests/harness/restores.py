@@ -11,7 +11,7 @@ from harness.cluster import BINARY_DIRECTORY, Cluster, Member
 from harness.clustermapctl import Clustermapctl
 from harness.tokens import hash_token
 
-ACCEPT_EVERY_LOSS = f"--accept-loss --discard-through {1 << 52}"
+ACCEPT_EVERY_LOSS = f"--accept-loss --discard-through {1 << 52} --wait-timeout 1ms"
 
 
 def save_backup(cluster: Cluster, file: Path) -> Path:
@@ -61,8 +61,8 @@ def restore_cluster(
     """Kills all members, deletes the data directories of all but `kept_members`, and restores on `member`.
 
     That is by default the first. Starts the new generation's members, which replace `cluster.members`, and returns the
-    printed summary with the field `warnings`. With `finishes`, it then accepts every loss and reinstates the admin token.
-    The flag `pause` stays set.
+    printed summary with the field `warnings`. With `finishes`, it then accepts every loss and reinstates the admin
+    token. The flag `pause` stays set.
     """
     previous_token = cluster.admin_token
     cluster.kill_nodes()

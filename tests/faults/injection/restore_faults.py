@@ -1,5 +1,6 @@
 """Repeated restores under load. The standalone relay, the agents and the subscribers keep running across each."""
 
+import copy
 import json
 import shutil
 import signal
@@ -9,9 +10,11 @@ from faults.injection.subscriber_faults import fence_clients
 from faults.recorder import get_time
 from faults.workload.barriers import request_barrier
 from faults.workload.subscribers import FencedSubscribers
+from faults.workload.workload import PRINCIPAL
 from harness import BINARY_DIRECTORY, wait_until
+from harness.tokens import hash_token
 
-COMMANDS_PER_HISTORY = 50
+COMMANDS_PER_GENERATION = 50
 FENCE_KIND_COUNT = 3
 
 
@@ -24,8 +27,18 @@ def save_backup(injector, name):
     """Returns the file and a time before the backup began. Later commands are acknowledged before this returns."""
     member, file, start_time = injector.choose_member(), injector.cluster.directory / name, get_time()
     run_backup_command(member, "save", file)
-    injector.workload.wait_for_applied_commands(COMMANDS_PER_HISTORY)
+    injector.workload.wait_for_applied_commands(COMMANDS_PER_GENERATION)
     return file, start_time
+
+
+def finish_restore(injector, token_file):
+    """Gives the clients' tokens their previous secrets, and accepts the loss of every later epoch."""
+    context = copy.copy(injector.context)
+    context.token = token_file.read_text().strip()
+    admin_secret = (injector.cluster.directory / "admin.token").read_text().strip()
+    for name, secret in (("admin", admin_secret), (PRINCIPAL, injector.context.token)):
+        context.apply_command({"type": "token.rotate", "name": name, "token_sha256": hash_token(secret)})
+    context.apply_request("POST", "/v1/restore/finish", {"discard_through": 1 << 52, "incomplete": "loss_accepted"})
 
 
 def restore_cluster(injector, backup=None, cache_directory=None, erased_names=()):
@@ -41,27 +54,28 @@ def restore_cluster(injector, backup=None, cache_directory=None, erased_names=()
         for name in erased_names:
             (member.directory / name).unlink(missing_ok=True)
     backup_file, backup_start_time = backup or (None, 0)
-    arguments = ["--file", backup_file] if backup else ["--from-survivor"]
-    arguments += ["--cache", cache_directory] if cache_directory else []
+    arguments = ["--file", backup_file] if backup else ["--pending-entries", "apply"]
+    arguments += ["--cache", cache_directory, "--source", cache_directory] if cache_directory else []
     summary = run_backup_command(restoring_member, "restore", *arguments)
     injector.context.record_event(
         "restore",
         stop_time=stop_time,
         epoch=summary["epoch"],
-        source_epoch=summary.get("cache_epoch") or summary["source_epoch"],
-        backup_start_time=0 if summary.get("cache_epoch") else backup_start_time,
+        source_epoch=summary["source_epoch"],
+        backup_start_time=0 if cache_directory else backup_start_time,
         survivor_id=None if backup else restoring_member.id,
     )
     cluster.start_members(cluster.members)
+    finish_restore(injector, restoring_member.directory / "admin.token")
     injector.wait_for_members(cluster.members)
-    injector.workload.wait_for_applied_commands(COMMANDS_PER_HISTORY)
+    injector.workload.wait_for_applied_commands(COMMANDS_PER_GENERATION)
     request_barrier(injector.context, last_epoch)
 
 
 def fence_subscribers(injector, fenced_subscribers, host):
-    """Requires running hosts. A restore may discard a grant or a fence, so these begin and end in one history."""
+    """Requires running hosts. A restore may discard a grant or a fence, so these begin and end in one generation."""
     injector.wait_for_hosts()
-    wait_until(lambda: request_barrier(injector.context) == 200, "a barrier in the new history")
+    wait_until(lambda: request_barrier(injector.context) == 200, "a barrier in the new generation")
     for _ in range(FENCE_KIND_COUNT):
         fenced_subscribers.fence_subscriber()
     fence_clients(injector.random, host)
@@ -75,7 +89,7 @@ def restore_repeatedly(injector):
     fence_subscribers(injector, fenced_subscribers, direct_host)
     second_backup = save_backup(injector, "second.backup")
 
-    # The paused processes miss two histories, and only the clock separates the numbers of the second from the first.
+    # The paused processes miss two generations, and only the clock separates the numbers of the second from the first.
     for process in paused_host.processes + agent_host.processes:
         process.send_signal(signal.SIGSTOP)
     restore_cluster(injector, first_backup)

@@ -6,6 +6,7 @@ import pytest
 
 from harness import wait_until
 from harness.replica_connection import list_warning_codes
+from harness.restores import restore_cluster, save_backup
 from harness.upgrades import transfer_leadership
 
 SHORT_RETENTION = {"replica": {"retained_results": 3, "retained_log_bytes": 0}}
@@ -76,9 +77,5 @@ def test_restore_keeps_trimmed_request_ids(create_cluster, tmp_path):
     [member] = cluster.members
     answer = set_attribute(cluster, "old", request_id="first")
     wait_for_trimming(cluster, [member], answer["log_index"])
-    cluster.run_program("backup", "save", "--config", member.config_file, tmp_path / "backup")
-    cluster.kill_nodes()
-    shutil.rmtree(member.data_directory)
-    cluster.run_program("backup", "restore", "--config", member.config_file, "--file", tmp_path / "backup")
-    cluster.start()
+    restore_cluster(cluster, "--file", save_backup(cluster, tmp_path / "backup"))
     assert set_attribute(cluster, "old", request_id="first") == answer

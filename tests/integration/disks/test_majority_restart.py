@@ -5,6 +5,7 @@ import shutil
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons, list_daemon_ids
+from harness.restores import run_restore
 
 
 def test_member_that_missed_a_replacement_forms_a_quorum_with_the_new_member(create_cluster):
@@ -38,7 +39,7 @@ def test_majority_takes_writes_after_a_restore(cluster):
     cluster.kill_nodes()
     for member in cluster.members[1:]:
         shutil.rmtree(member.data_directory)
-    cluster.run_program("backup", "restore", "--config", cluster.members[0].config_file, "--from-survivor")
+    run_restore(cluster.members[0])
     for member in cluster.members[:3]:
         member.start()
     create_daemons(cluster, [1])

@@ -11,6 +11,7 @@ from harness.known_issues import check_promise, is_reached_within, mark_known_is
 from harness.pools import create_pool
 from harness.power_loss import cut_power, mount_loop_disk, requires_root
 from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, read_replica_status
+from harness.restores import run_restore
 from harness.subscribers import expect_event, grant_client, send_hello
 
 pytestmark = requires_root
@@ -73,7 +74,7 @@ def test_restored_member_is_intact_after_a_power_loss(create_cluster, mount_disk
     cluster.wait_for_convergence()
     cluster.kill_nodes()
     shutil.rmtree(empty.data_directory)
-    cluster.run_program("backup", "restore", "--config", restored.config_file, "--from-survivor")
+    run_restore(restored)
     restored.start()
     empty.start()
     create_daemons(cluster, [1])

@@ -266,9 +266,9 @@ def test_upgrade_is_finalized_and_rolled_back(site):
         assert site.run_clustermapctl("upgrade status")["active_module"] == module_hash
 
 
-def test_backup_from_before_a_member_replacement_is_restored(site):
+def test_backup_from_before_a_member_replacement_is_restored_without_any_store(site):
     site.install_cluster()
-    variables = {"host": site.hosts[1], "other_hosts": site.format_hosts(3, 4, 5, 6), "backup": "map.backup"}
+    variables = {"host": site.hosts[1], "backup": "map.backup", "members": "1,3,4,5,6"}
     site.run_runbook("backup-and-restore", slice(0, 1), **variables)
     site.replace_member_2()
     site.run_clustermapctl("pool create later --pg-count 8 --size 3")
@@ -278,25 +278,36 @@ def test_backup_from_before_a_member_replacement_is_restored(site):
         return site.run_clustermapctl(f"client grant vm-18 --pool later:rw --public-key {key}")["epoch"]
 
     fill_cache(site.cluster_directory / "client.toml", cache_directory, grant_key)
-    for member_id in (1, 3, 6):
+    hosts = [site.hosts[member_id] for member_id in (1, 3, 4, 5, 6)]
+    site.run_script(*(f"ssh {host} systemctl stop clustermap-member" for host in hosts))
+    for member_id in (1, 3, 4, 5, 6):
         site.erase_disk(member_id)
-    variables |= {"cache_host": site.relay_host, "cache": cache_directory}
+    site.run_script(*(f"ssh {host} systemctl start clustermap-member" for host in hosts))
+
+    previous_token = (site.cluster_directory / "admin.token").read_text()
     (site.directory / "truncated.backup").write_bytes((site.directory / "map.backup").read_bytes()[:-10])
+    assignments, _, restore, reissue = read_blocks("backup-and-restore")
+    # No daemon is up that could confirm the restored map.
+    restore = restore.replace("restore finish", "restore finish --accept-loss --wait-timeout 1s")
+    stop, *other_commands = restore.splitlines()
+    prelude = [assignments, *(f"{name}={value}" for name, value in variables.items())]
+    site.run_script(*prelude, stop)
     with pytest.raises(subprocess.CalledProcessError):
-        site.run_runbook("backup-and-restore", slice(1, 2), **variables | {"backup": "truncated.backup"})
-    site.run_runbook("backup-and-restore", slice(1, 2), **variables)
-    copies = [sorted(file.name for file in path.iterdir()) for path in site.directory.glob("hosts/*/member/survivors")]
-    assert copies[0] and copies == [copies[0]] * 5
-    # Step 3 would skip a member that a reboot has started with its old store.
-    site.run_script(f"ssh {site.hosts[5]} 'reboot_host && ! systemctl is-active --quiet clustermap-member'")
-    site.run_runbook("backup-and-restore", slice(2, None), **variables)
+        site.run_script(*prelude, f"options=(--file {site.directory}/truncated.backup)", *other_commands[:2])
+    assert (site.cluster_directory / "admin.token").read_text() == previous_token
+    options = f"options=(--file {site.directory}/map.backup --cache {cache_directory})"
+    site.run_script(*prelude, options, *other_commands, reissue)
     assert site.list_values("member", "id") == [1, 3, 4, 5, 6]
     assert (site.list_values("pool", "name"), site.list_values("flag", "flag")) == (["volumes", "later"], [])
-    # An operator repeats step 3 after an interruption, while one member is stopped.
-    site.run_script(f"ssh {site.hosts[4]} systemctl stop clustermap-member")
-    renamed_stores = set(site.directory.glob("hosts/*/member/data/before-restore-*"))
-    site.run_runbook("backup-and-restore", slice(2, 3), **variables)
-    assert renamed_stores and set(site.directory.glob("hosts/*/member/data/before-restore-*")) == renamed_stores
+    site.run_script("clustermapctl --token-file new-tokens/orchestrator.token pool list")
+
+
+def test_stopped_majority_is_started_again(site):
+    site.install_cluster()
+    site.run_script(*(f"ssh {site.hosts[member_id]} systemctl stop clustermap-member" for member_id in (1, 2, 3)))
+    wait_until(lambda: "backup restore --members" in site.run_script("clustermapctl health || true"), "the remedy")
+    hosts = f"({' '.join(site.hosts[member_id] for member_id in range(1, 6))})"
+    assert site.hosts[5] in site.run_runbook("no-quorum", hosts=hosts)
 
 
 def test_ca_is_rotated_and_a_leaked_certificate_is_revoked(site):

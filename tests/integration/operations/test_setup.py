@@ -98,13 +98,13 @@ def test_update_members_keeps_comments_and_never_frees_an_id(tmp_path):
 
 def test_restore_omits_a_removed_member_that_config_toml_lists(create_cluster):
     cluster = create_cluster(member_count=3)
-    survivor, other, _ = cluster.members
-    assert survivor.send_request("DELETE", "/v1/members/3").status == 200
-    cluster.wait_for_leader([survivor, other])
-    wait_until(lambda: len(survivor.get_status()["members"]) == 2, "the new membership")
-    survivor.terminate()
-    output = cluster.run_program("backup", "restore", "--config", survivor.config_file, "--from-survivor")
-    assert json.loads(output)["members"] == {"1": survivor.address, "2": other.address}
+    member, other, _ = cluster.members
+    assert member.send_request("DELETE", "/v1/members/3").status == 200
+    cluster.wait_for_leader([member, other])
+    wait_until(lambda: len(member.get_status()["members"]) == 2, "the new membership")
+    member.terminate()
+    output = cluster.run_program("backup", "restore", "--config", member.config_file)
+    assert json.loads(output)["members"] == {"1": member.address, "2": other.address}
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

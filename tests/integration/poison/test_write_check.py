@@ -16,6 +16,7 @@ from harness.floods import PUBLIC_KEY
 from harness.known_issues import check_promise, mark_known_issue
 from harness.load import list_items
 from harness.pools import create_pool, delete_pool
+from harness.restores import restore_cluster
 from harness.stability import expect_stable_cluster
 from harness.subscribers import create_daemon, grant_client
 from harness.upgrades import finalize_upgrade, get_warning_codes, replace_program, switch_module
@@ -255,7 +256,7 @@ def test_a_restore_stops_at_a_record_that_native_code_fails_on(create_cluster, b
     assert result.returncode == 1 and '"p/pool/0000000002"' in result.stderr
     assert read_member_files() == expected_files
 
-    subprocess.run([*command, "--file", backup_file, "--accept-failing-record"], check=True)
-    member.start("clustermapd-faults")
+    member.program = "clustermapd-faults"
+    restore_cluster(cluster, "--file", backup_file, "--accept-failing-record")
     delete_pool(cluster, f"inject.{bug}")
     assert read_injected_records(cluster, grant_client(cluster, "vm")) == {}

@@ -13,6 +13,7 @@ from integration.restore.support import (
 )
 
 DENIED_KEY = "ab" * 32
+RESUMPTION = {"type": "flag.unset", "flag": "pause", "scope": "cluster"}
 
 
 def test_restore_from_a_backup_alone_revives_no_revoked_token(create_cluster, tmp_path):
@@ -23,16 +24,16 @@ def test_restore_from_a_backup_alone_revives_no_revoked_token(create_cluster, tm
     cluster.apply_command({"type": "token.revoke", "name": "leaked"})
     erase_member(member)
 
-    summary = json.loads(cluster.run_program("backup", "restore", "--config", member.config_file, "--file", backup_file))
+    output = cluster.run_program("backup", "restore", "--config", member.config_file, "--file", backup_file)
     token_file = member.directory / "admin.token"
     assert token_file.stat().st_mode & 0o077 == 0
     cluster.admin_token = token_file.read_text().strip()
     cluster.start()
     for secret in secrets:
         assert member.get("/v1/pools", token=secret).status == 401
-        assert member.send_command({"type": "flag.unset", "flag": "pause", "scope": "cluster"}, token=secret).status == 401
+        assert member.send_command(RESUMPTION, token=secret).status == 401
     # The admin tokens without a secret do not count as another way in.
-    revocation = cluster.resolve_command({"type": "token.revoke", "name": summary["admin_token_name"]})
+    revocation = cluster.resolve_command({"type": "token.revoke", "name": json.loads(output)["admin_token_name"]})
     assert revocation.json["error"]["code"] == "unsafe_change"
 
 
@@ -47,7 +48,8 @@ def test_tokens_keep_their_roles_and_scopes_and_get_new_secrets(create_cluster, 
     cluster.apply_command(rotation)
 
     def list_tokens():
-        return [item | {"version": 0} for item in list_items(cluster, "tokens") if not item["name"].startswith("restore-")]
+        items = list_items(cluster, "tokens")
+        return [item | {"version": 0} for item in items if not item["name"].startswith("restore-")]
 
     admin, *nova_tokens = list_tokens()
     expected = [admin, max(nova_tokens, key=lambda item: item["expires_at_ms"])]
@@ -80,9 +82,10 @@ def test_key_that_a_discarded_input_denies_stays_denied(create_cluster, tmp_path
     else:
         (member.directory / "revocations.bin").unlink()
     directory = ["--member-dir", copy_directory(member, tmp_path / "copy")]
-    inputs = {"cache": ["--cache", tmp_path / "cache"], "backup": ["--file", tmp_path / "later"]}.get(evidence, directory)
+    inputs = {"cache": ["--cache", tmp_path / "cache"], "backup": ["--file", tmp_path / "later"]}
     erase_member(member)
-    assert DENIED_KEY in restore_cluster(cluster, *source, "--ignore-newer-inputs", *inputs)["warnings"]
+    summary = restore_cluster(cluster, *source, "--ignore-newer-inputs", *inputs.get(evidence, directory))
+    assert DENIED_KEY in summary["warnings"]
     assert list_values(cluster, "revocations", "subject") == [DENIED_KEY]
     assert list_items(cluster, "clients") == []
 

@@ -141,7 +141,7 @@ def test_member_whose_removal_only_a_side_file_shows_is_no_member_again(create_c
 
 
 @pytest.mark.parametrize("retained_log_bytes", [2000, 32 << 20])
-def test_member_that_missed_the_restore_keeps_its_data_and_misleads_nobody(create_cluster, tmp_path, retained_log_bytes):
+def test_member_that_missed_the_restore_keeps_its_data_to_itself(create_cluster, tmp_path, retained_log_bytes):
     cluster = create_cluster(member_count=3, settings={"replica": {"retained_log_bytes": retained_log_bytes}})
     empty, restored, old = cluster.members
     create_daemons(cluster, [0])

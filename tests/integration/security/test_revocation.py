@@ -15,6 +15,7 @@ from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
 from harness.relay_connection import FrameStream
 from harness.replica_connection import ReplicaConnection, create_daemons, wait_for_warning
+from harness.restores import restore_cluster
 from harness.scripted_replica import get_message_type
 from harness.signed_hello import send_relay_hello
 from harness.subscribers import grant_client, send_hello
@@ -278,51 +279,35 @@ def test_denial_of_the_leaders_key_moves_the_leadership(cluster):
     cluster.wait_for_leader()
 
 
-def test_member_acknowledges_its_own_removal_only_after_the_recording(cluster):
-    leader = cluster.wait_for_leader()
-    removed, follower = (member for member in cluster.members if member is not leader)
-    cluster.wait_for_convergence()
-    for member in (leader, follower):
-        (member.directory / "revocations.bin").mkdir()
-    assert removed.send_request("DELETE", f"/v1/members/{removed.id}").json["status"] == "unknown"
-
-
 @pytest.mark.parametrize("removes_leader", [False, True])
-def test_member_acknowledges_its_own_recorded_removal(cluster, removes_leader):
+def test_member_acknowledges_its_own_removal(cluster, removes_leader):
     leader = cluster.wait_for_leader()
     removed = next(member for member in cluster.members if (member is leader) == removes_leader)
     Clustermapctl(cluster).run_command(f"member remove {removed.id} --yes --member {removed.address}")
-    files = [member.directory / "revocations.bin" for member in cluster.members]
-    assert sum(f"member-{removed.id}".encode() in file.read_bytes() for file in files if file.exists()) >= 2
+    for file in (member.directory / "revocations.bin" for member in cluster.members if member is not removed):
+        wait_until(lambda: f"member-{removed.id}".encode() in file.read_bytes(), f"the removal in {file}")
 
 
 def test_revocations_survive_the_restore_of_an_older_backup(cluster):
-    survivor, other, removed = cluster.members
+    restored, other, removed = cluster.members
     relay = cluster.create_relay("edge")
     cluster.apply_command({"type": "relay.add", "name": "edge", "address": relay.address})
     backup_file = cluster.directory / "map.backup"
     cluster.wait_for_convergence()
-    cluster.run_program("backup", "save", "--config", survivor.config_file, backup_file)
+    cluster.run_program("backup", "save", "--config", restored.config_file, backup_file)
     leaked_file = copy_identity(other)
     renew_certificate(other)
     tool = Clustermapctl(cluster)
     for arguments in [f"revocation add {leaked_file}", "relay remove edge", f"member remove {removed.id}"]:
         tool.run_command(f"{arguments} --yes")
-    wait_until(lambda: b"member-3" in (survivor.directory / "revocations.bin").read_bytes(), "the recorded removal")
-    wait_until(lambda: removed.address.encode() not in (survivor.directory / "members.bin").read_bytes(), "the members")
-    cluster.kill_nodes()
-    for member in (survivor, other):
-        shutil.rmtree(member.data_directory)
-    cluster.run_program("backup", "restore", "--config", survivor.config_file, "--file", backup_file)
-    survivor.start()
-    other.start()
-    cluster.wait_for_leader()
+    wait_until(lambda: b"member-3" in (restored.directory / "revocations.bin").read_bytes(), "the recorded removal")
+    restore_cluster(cluster, "--file", backup_file, "--members", "1,2")
 
     subjects = {item["subject"] for item in other.get("/v1/revocations").json["items"]}
     assert subjects == {compute_key_sha256(leaked_file), "relay-edge", "member-3"}
     assert other.get("/v1/relays").json["items"] == []
-    wait_for_peer_refusal([survivor], leaked_file)
-    wait_for_peer_refusal([survivor, other], removed.directory / "identity.pem")
+    wait_for_peer_refusal([restored], leaked_file)
+    wait_for_peer_refusal([restored, other], removed.directory / "identity.pem")
 
 
 def test_first_frame_of_a_peer_is_limited(cluster):

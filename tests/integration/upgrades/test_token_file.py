@@ -68,4 +68,5 @@ def test_member_acknowledges_its_own_removal_and_the_finalization_deletes_the_fi
         removed_member.kill()
     assert all(b"member-1" in (member.directory / "revocations.bin").read_bytes() for member in cluster.members)
     switch_module(cluster.wait_for_leader())
-    wait_until(lambda: not any((member.directory / "tokens.bin").exists() for member in cluster.members), "the deletion")
+    files = [member.directory / "tokens.bin" for member in cluster.members]
+    wait_until(lambda: not any(file.exists() for file in files), "the deletion of tokens.bin")
