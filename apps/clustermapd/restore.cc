@@ -92,7 +92,7 @@ pb::WriteSet compute_writes(const RecordSet& previous_records, const RecordSet& 
   return write_set;
 }
 
-// Returns a time above the ballots and the progress marks of the earlier generations, which members keep outside their
+// Returns a time above the ballots and the sync positions of the earlier generations, which members keep outside their
 // stores. An epoch that is ahead of the clock shows an earlier restore with a later clock.
 int64_t compute_min_log_time_ms(const restore::Evidence& evidence, EpochNumber first_epoch, int64_t now_ms) {
   const auto epoch_time_ms = static_cast<int64_t>(first_epoch / restore::kMaxEpochsPerMs);

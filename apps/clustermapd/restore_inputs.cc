@@ -70,7 +70,7 @@ restore::Input read_store(const fs::path& path, bool& is_recovering) {
   const auto read_state = [&] {
     return make_state(store.get_state(), store.get_installed_records(), read_last_command_time_ms(store.get_history()));
   };
-  is_recovering = log.state.has_mark() && !log.state.intact();
+  is_recovering = log.state.has_sync_position() && !log.state.intact();
   restore::Input input{.chosen = read_state(),
                        .last_position = {log.checkpoint.position().ballot(), log.checkpoint.position().index()},
                        .learner_ids = list_learners(log.checkpoint.configuration())};

@@ -21,7 +21,7 @@ Acceptor::Acceptor(const StartOptions& options, StoredState stored)
                                          options.applied_index, get_commit_index(), log_.get_base_index(),
                                          log_.get_last_index()));
   }
-  state_.mutable_mark()->set_member_id(options.member_id);
+  state_.mutable_sync_position()->set_member_id(options.member_id);
   // Release 0.4 finishes a recovery without clearing the field.
   state_.set_has_only_fetched_entries(!is_intact() && (has_only_fetched_entries() || log_.get_last_index() == 0));
   durable_ = summarize_state();
@@ -57,14 +57,14 @@ pb::PaxosMessage::Segment Acceptor::make_tentative_segment(LogIndex previous_ind
   return segment;
 }
 
-const pb::ProgressMark& Acceptor::get_mark(MemberId member_id) const {
-  if (member_id == state_.mark().member_id()) return state_.mark();
-  const auto mark = std::ranges::find(state_.peer_marks(), member_id, &pb::ProgressMark::member_id);
-  return mark == state_.peer_marks().end() ? pb::ProgressMark::default_instance() : *mark;
+const pb::SyncPosition& Acceptor::get_sync_position(MemberId member_id) const {
+  if (member_id == state_.sync_position().member_id()) return state_.sync_position();
+  const auto sync_position = std::ranges::find(state_.peer_sync_positions(), member_id, &pb::SyncPosition::member_id);
+  return sync_position == state_.peer_sync_positions().end() ? pb::SyncPosition::default_instance() : *sync_position;
 }
 
-const pb::ProgressMark* Acceptor::find_replaced_mark(MemberId member_id) const {
-  return paxos::find_replaced_mark(state_.replaced_marks(), get_mark(member_id));
+const pb::SyncPosition* Acceptor::find_replaced_position(MemberId member_id) const {
+  return paxos::find_replaced_position(state_.replaced_positions(), get_sync_position(member_id));
 }
 
 bool Acceptor::contradicts_chosen_entry(const pb::PaxosMessage& message) const {
@@ -79,9 +79,9 @@ void Acceptor::fill_header(pb::PaxosMessage& message) const {
   *message.mutable_commit_position() = log_.get_position(get_commit_index());
   message.set_restore_hash(log_.get_restore_hash());
   message.set_lost_data(has_lost_data());
-  *message.mutable_marks() = state_.peer_marks();
-  *message.add_marks() = durable_.mark;
-  *message.mutable_replaced_marks() = state_.replaced_marks();
+  *message.mutable_sync_positions() = state_.peer_sync_positions();
+  *message.add_sync_positions() = durable_.sync_position;
+  *message.mutable_replaced_positions() = state_.replaced_positions();
 }
 
 void Acceptor::raise_promise(Ballot ballot) {
@@ -211,33 +211,36 @@ void Acceptor::finish_recovery() {
 void Acceptor::record_full_round(bool is_second_round) {
   has_finished_full_round_ = true;
   if (!is_second_round) return;
-  state_.set_confirmed_incarnation(state_.mark().incarnation());
+  state_.set_confirmed_incarnation(state_.sync_position().incarnation());
   schedule_write();
 }
 
 void Acceptor::start_incarnation() {
-  pb::ProgressMark mark = state_.mark();
-  mark.set_incarnation(mark.incarnation() + (is_intact() ? 1 : kSuspectIncarnationIncrement));
-  merge_mark(*state_.mutable_mark(), *state_.mutable_replaced_marks(), mark, nullptr);
+  pb::SyncPosition sync_position = state_.sync_position();
+  sync_position.set_incarnation(sync_position.incarnation() + (is_intact() ? 1 : kSuspectIncarnationIncrement));
+  merge_sync_position(*state_.mutable_sync_position(), *state_.mutable_replaced_positions(), sync_position, nullptr);
   has_new_incarnation_ = true;
   ++incarnation_version_;
   schedule_write();
 }
 
-bool Acceptor::merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark) {
+bool Acceptor::merge_own_sync_position(const pb::SyncPosition& sync_position,
+                                       const pb::SyncPosition* replaced_position) {
   const uint64_t confirmed_incarnation = state_.confirmed_incarnation();
-  const pb::ProgressMark* disk_mark = find_replaced_mark(mark.member_id());
-  if (disk_mark == nullptr || !is_abandoned(state_.mark(), disk_mark, confirmed_incarnation))
-    disk_mark = &state_.mark();
-  // An earlier release drops the replaced mark, which may have exposed a rollback. A full round has compared it.
-  const bool is_ignored = is_abandoned(mark, replaced_mark, confirmed_incarnation) &&
-                          (replaced_mark != nullptr || has_finished_full_round_);
-  const pb::ProgressMark* evidence = is_ignored ? replaced_mark : &mark;
-  const bool lacks_writes = evidence != nullptr && is_ahead(*evidence, *disk_mark);
+  const pb::SyncPosition* disk_position = find_replaced_position(sync_position.member_id());
+  if (disk_position == nullptr || !is_abandoned(state_.sync_position(), disk_position, confirmed_incarnation))
+    disk_position = &state_.sync_position();
+  // An earlier release drops the replaced sync position, which may have exposed a rollback. A full round has compared
+  // it.
+  const bool is_ignored = is_abandoned(sync_position, replaced_position, confirmed_incarnation) &&
+                          (replaced_position != nullptr || has_finished_full_round_);
+  const pb::SyncPosition* evidence = is_ignored ? replaced_position : &sync_position;
+  const bool lacks_writes = evidence != nullptr && is_ahead(*evidence, *disk_position);
   // After a restore, whatever the disk lacks belongs to an earlier history.
   const bool is_data_lost = lacks_writes ? evidence->write_sequence() > 0 : state_.lost_data();
-  const bool is_rollback = is_ahead(mark, state_.mark()) || is_data_lost != state_.lost_data();
-  merge_mark(*state_.mutable_mark(), *state_.mutable_replaced_marks(), mark, replaced_mark);
+  const bool is_rollback = is_ahead(sync_position, state_.sync_position()) || is_data_lost != state_.lost_data();
+  merge_sync_position(*state_.mutable_sync_position(), *state_.mutable_replaced_positions(), sync_position,
+                      replaced_position);
   if (is_rollback) record_rollback(is_data_lost);
   return is_rollback;
 }
@@ -251,13 +254,14 @@ void Acceptor::record_rollback(bool is_data_lost) {
   schedule_write();
 }
 
-bool Acceptor::merge_peer_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark) {
-  if (mark.incarnation() == 0) return false;
-  auto& marks = *state_.mutable_peer_marks();
-  const auto found = std::ranges::find(marks, mark.member_id(), &pb::ProgressMark::member_id);
-  pb::ProgressMark& known_mark = found == marks.end() ? *marks.Add() : *found;
-  const bool is_new_incarnation = mark.incarnation() > known_mark.incarnation();
-  merge_mark(known_mark, *state_.mutable_replaced_marks(), mark, replaced_mark);
+bool Acceptor::merge_peer_sync_position(const pb::SyncPosition& sync_position,
+                                        const pb::SyncPosition* replaced_position) {
+  if (sync_position.incarnation() == 0) return false;
+  auto& sync_positions = *state_.mutable_peer_sync_positions();
+  const auto found = std::ranges::find(sync_positions, sync_position.member_id(), &pb::SyncPosition::member_id);
+  pb::SyncPosition& known_position = found == sync_positions.end() ? *sync_positions.Add() : *found;
+  const bool is_new_incarnation = sync_position.incarnation() > known_position.incarnation();
+  merge_sync_position(known_position, *state_.mutable_replaced_positions(), sync_position, replaced_position);
   if (!is_new_incarnation) return false;
   ++incarnation_version_;
   schedule_write();
@@ -268,7 +272,7 @@ Write& Acceptor::schedule_write() { return pending_write_ ? *pending_write_ : pe
 
 Acceptor::WriteSummary Acceptor::summarize_state() const {
   return {write_sequence_,      get_promised_ballot(), log_.get_last_index(),
-          incarnation_version_, appended_bytes_,       state_.mark()};
+          incarnation_version_, appended_bytes_,       state_.sync_position()};
 }
 
 std::optional<Write> Acceptor::take_write() {
@@ -277,8 +281,8 @@ std::optional<Write> Acceptor::take_write() {
   CHECK_INVARIANT(get_commit_index() <= log_.get_last_index());
   write->sequence = ++write_sequence_;
   if (has_new_incarnation_) {
-    const bool is_confirmed = state_.confirmed_incarnation() == state_.mark().incarnation();
-    state_.mutable_mark()->set_write_sequence(write_sequence_ + (is_confirmed ? kConfirmedSequenceOffset : 0));
+    const bool is_confirmed = state_.confirmed_incarnation() == state_.sync_position().incarnation();
+    state_.mutable_sync_position()->set_write_sequence(write_sequence_ + (is_confirmed ? kConfirmedSequenceOffset : 0));
   }
   for (LogIndex index = std::max(written_index_, log_.get_base_index()) + 1; index <= log_.get_last_index(); ++index) {
     write->entries.push_back(log_.get_entry(index));

@@ -4,11 +4,11 @@
 #include <optional>
 
 #include "paxos/log.h"
-#include "paxos/progress_marks.h"
+#include "paxos/sync_positions.h"
 
 namespace clustermap::paxos {
 
-// All state that survives a restart: the promise, the log and the progress marks. Changes take effect in memory at
+// All state that survives a restart: the promise, the log and the sync positions. Changes take effect in memory at
 // once and are collected into the next Write; a vote may rely only on what is durable.
 // It also holds the tentative entries: proposals of the promised ballot that continue the log and are not accepted
 // until they are verified. No vote, promise or Write includes them. See docs/result-agreement.md.
@@ -31,7 +31,8 @@ class Acceptor {
   Ballot get_promised_ballot() const { return state_.promised_ballot(); }
   LogIndex get_commit_index() const { return state_.commit_index(); }
   bool is_intact() const { return state_.intact(); }
-  // Recovery has not finished, and the disk is DiskVerdict::kCopied, or a mark shows that it lacks synced writes.
+  // Recovery has not finished, and the disk is DiskVerdict::kCopied, or a sync position shows that it lacks synced
+  // writes.
   bool has_lost_data() const { return state_.lost_data() || is_copy_; }
   // The machine has booted since the last recovery, possibly from a snapshot of all its disks.
   bool is_rebooted() const { return state_.is_rebooted(); }
@@ -39,10 +40,10 @@ class Acceptor {
   bool has_only_fetched_entries() const { return state_.has_only_fetched_entries(); }
   // A restore wrote this disk, nothing shows that the disk is outdated or a copy, and the log has not grown since.
   bool is_founder() const { return state_.restored_index() > 0 && state_.restored_index() == log_.get_last_index(); }
-  // The highest known mark of this member or a peer.
-  const pb::ProgressMark& get_mark(MemberId member_id) const;
+  // The highest known sync position of this member or a peer.
+  const pb::SyncPosition& get_sync_position(MemberId member_id) const;
   // Null if none is known.
-  const pb::ProgressMark* find_replaced_mark(MemberId member_id) const;
+  const pb::SyncPosition* find_replaced_position(MemberId member_id) const;
   // Whether the sender of `message` is known to have other chosen entries than this member.
   bool contradicts_chosen_entry(const pb::PaxosMessage& message) const;
 
@@ -76,10 +77,11 @@ class Acceptor {
   // A round of recovery has ended with the replies that a suspect disk needs. The second confirms the incarnation.
   void record_full_round(bool is_second_round);
   void start_incarnation();
-  // The arguments are a peer's marks of this member. Returns whether they show a rollback, which needs a new recovery.
-  bool merge_own_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark);
+  // The arguments are a peer's sync positions of this member. Returns whether they show a rollback, which needs a new
+  // recovery.
+  bool merge_own_sync_position(const pb::SyncPosition& sync_position, const pb::SyncPosition* replaced_position);
   // Returns whether the peer's incarnation increased.
-  bool merge_peer_mark(const pb::ProgressMark& mark, const pb::ProgressMark* replaced_mark);
+  bool merge_peer_sync_position(const pb::SyncPosition& sync_position, const pb::SyncPosition* replaced_position);
 
   std::optional<Write> take_write();
   void report_synced(WriteSequence sequence);
@@ -92,7 +94,7 @@ class Acceptor {
     LogIndex last_index = 0;  // Lowered by truncation, so that the disk equals `log_` up to here.
     uint64_t incarnation_version = 0;
     size_t appended_bytes = 0;
-    pb::ProgressMark mark;
+    pb::SyncPosition sync_position;
   };
 
   void record_rollback(bool is_data_lost);
@@ -107,7 +109,7 @@ class Acceptor {
   size_t tentative_bytes_ = 0;
   pb::PaxosState state_;
   bool is_copy_;  // Not stored, because the operator may adopt the copy before the next start.
-  // Until start_incarnation(), the own mark stays as stored, so that writes do not hide a rollback.
+  // Until start_incarnation(), the own sync position stays as stored, so that writes do not hide a rollback.
   bool has_new_incarnation_ = false;
   bool has_finished_full_round_ = false;  // In this process.
   uint64_t incarnation_version_ = 0;      // Counts changes of any member's incarnation.

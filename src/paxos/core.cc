@@ -15,7 +15,7 @@ Core::Core(const StartOptions& options, StoredState stored)
 
 void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
   if (get_state() == State::kHalted || sender_id == context_.member_id) return;
-  if (!check_history(sender_id, message) || !merge_marks(sender_id, message)) return;
+  if (!check_history(sender_id, message) || !merge_sync_positions(sender_id, message)) return;
   context_.record_contact(sender_id, message);
   adopt_promise(message.promised_ballot(), message.elected_ballot());
   context_.acceptor.accept_tentative_entries(message.last_position().index(), message.last_position().hash());
@@ -69,15 +69,17 @@ void Core::halt(MemberId peer_id) {
   state_.emplace<Halted>();
 }
 
-bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
+bool Core::merge_sync_positions(MemberId sender_id, pb::PaxosMessage& message) {
   bool is_sender_current = true;
-  for (const pb::ProgressMark& mark : message.marks()) {
-    const pb::ProgressMark& known_mark = context_.acceptor.get_mark(mark.member_id());
-    if (mark.member_id() == sender_id) is_sender_current = mark.incarnation() >= known_mark.incarnation();
-    const pb::ProgressMark* replaced_mark = find_replaced_mark(message.replaced_marks(), mark);
-    if (mark.member_id() != context_.member_id) {
-      if (context_.acceptor.merge_peer_mark(mark, replaced_mark)) void_votes(mark.member_id());
-    } else if (context_.acceptor.merge_own_mark(mark, replaced_mark)) {
+  for (const pb::SyncPosition& sync_position : message.sync_positions()) {
+    const pb::SyncPosition& known_position = context_.acceptor.get_sync_position(sync_position.member_id());
+    if (sync_position.member_id() == sender_id)
+      is_sender_current = sync_position.incarnation() >= known_position.incarnation();
+    const pb::SyncPosition* replaced_position = find_replaced_position(message.replaced_positions(), sync_position);
+    if (sync_position.member_id() != context_.member_id) {
+      if (context_.acceptor.merge_peer_sync_position(sync_position, replaced_position))
+        void_votes(sync_position.member_id());
+    } else if (context_.acceptor.merge_own_sync_position(sync_position, replaced_position)) {
       restart_recovery();
     }
   }
@@ -85,7 +87,7 @@ bool Core::merge_marks(MemberId sender_id, pb::PaxosMessage& message) {
   // A recovering sender casts no vote, and may not know its incarnation yet.
   if (message.has_recover_reply()) message.mutable_recover_reply()->set_intact(false);
   if (message.recovering()) return true;
-  // The marks in this answer tell a sender that is still running that its disk is out of date.
+  // The sync positions in this answer tell a sender that is still running that its disk is out of date.
   if (!message.has_recover_reply()) context_.queue_message(sender_id).mutable_recover_reply();
   return false;
 }

@@ -141,7 +141,7 @@ class Core {
   // Returns false if the sender has chosen other entries than this member.
   bool check_history(MemberId sender_id, const pb::PaxosMessage& message);
   // Returns false if the message comes from a voided incarnation.
-  bool merge_marks(MemberId sender_id, pb::PaxosMessage& message);
+  bool merge_sync_positions(MemberId sender_id, pb::PaxosMessage& message);
   void void_votes(MemberId peer_id);
   void adopt_promise(Ballot ballot, Ballot elected_ballot);
   // Handles the messages that are valid in any ballot.

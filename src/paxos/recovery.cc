@@ -28,10 +28,10 @@ void Recovery::handle_reply(MemberId sender_id, const pb::PaxosMessage& message)
   Reply reply{body.run_id(), body.intact(), !message.recovering(), body.reaches_majority(), message.last_position()};
   reply.has_lost_data = message.lost_data();
   reply.is_founder = body.is_founder();
-  const auto mark = std::ranges::find(message.marks(), sender_id, &pb::ProgressMark::member_id);
-  if (mark != message.marks().end()) reply.mark = *mark;
-  if (const auto* replaced_mark = find_replaced_mark(message.replaced_marks(), reply.mark))
-    reply.replaced_mark = *replaced_mark;
+  const auto sync_position = std::ranges::find(message.sync_positions(), sender_id, &pb::SyncPosition::member_id);
+  if (sync_position != message.sync_positions().end()) reply.sync_position = *sync_position;
+  if (const auto* replaced_position = find_replaced_position(message.replaced_positions(), reply.sync_position))
+    reply.replaced_position = *replaced_position;
   const auto earlier = replies_.find(sender_id);
   if (earlier != replies_.end() && earlier->second.is_voting == reply.is_voting &&
       earlier->second.run_id == reply.run_id && is_ahead(reply.last_position, earlier->second.last_position)) {
@@ -59,10 +59,11 @@ bool Recovery::may_have_lost_data(MemberId member_id) const {
   if (found == replies_.end()) return false;
   const Reply& reply = found->second;
   if (reply.has_lost_data || reply.is_voting) return reply.has_lost_data;
-  // The peer may have replied before it saw the mark that exposes its loss. Its next reply decides.
-  const pb::ProgressMark* replaced_mark = context_.acceptor.find_replaced_mark(member_id);
-  return is_ahead(context_.acceptor.get_mark(member_id), reply.mark) ||
-         (replaced_mark != nullptr && reply.replaced_mark && is_ahead(*replaced_mark, *reply.replaced_mark));
+  // The peer may have replied before it saw the sync position that exposes its loss. Its next reply decides.
+  const pb::SyncPosition* replaced_position = context_.acceptor.find_replaced_position(member_id);
+  return is_ahead(context_.acceptor.get_sync_position(member_id), reply.sync_position) ||
+         (replaced_position != nullptr && reply.replaced_position &&
+          is_ahead(*replaced_position, *reply.replaced_position));
 }
 
 bool Recovery::has_replied(MemberId member_id) const {
@@ -159,8 +160,8 @@ bool Recovery::poll_first_round() {
 }
 
 bool Recovery::advance_rounds() {
-  if (phase_ == Phase::kSyncingMark) {
-    // The first round makes the peers sync the mark that the next incarnation is derived from.
+  if (phase_ == Phase::kSyncingSyncPosition) {
+    // The first round makes the peers sync the sync position that the next incarnation is derived from.
     if (!context_.acceptor.are_incarnations_durable()) return false;
     phase_ = Phase::kProbing;
   }

@@ -9,7 +9,7 @@ namespace clustermap::paxos {
 
 // What a member does before it votes. The first round of questions finds its highest incarnation and shows whether its
 // disk was rolled back. The second announces a new incarnation, which voids its earlier votes. A reply counts only once
-// the log of its sender has been adopted; Core adopts the promise and the marks of every message.
+// the log of its sender has been adopted; Core adopts the promise and the sync positions of every message.
 class Recovery {
  public:
   explicit Recovery(Context& context);
@@ -23,7 +23,7 @@ class Recovery {
   bool is_listening() const;
 
  private:
-  enum class Phase { kSyncingMark, kProbing, kSyncingIncarnation, kAnnouncing };
+  enum class Phase { kSyncingSyncPosition, kProbing, kSyncingIncarnation, kAnnouncing };
 
   struct Reply {
     uint64_t run_id = 0;
@@ -33,8 +33,8 @@ class Recovery {
     pb::PaxosPosition last_position;  // The lowest in this round, so that the target does not move under load.
     bool has_lost_data = false;
     bool is_founder = false;
-    pb::ProgressMark mark{};
-    std::optional<pb::ProgressMark> replaced_mark{};
+    pb::SyncPosition sync_position{};
+    std::optional<pb::SyncPosition> replaced_position{};
   };
 
   void start_round();
@@ -63,7 +63,7 @@ class Recovery {
   void confirm_log_reads();
 
   Context& context_;
-  Phase phase_ = Phase::kSyncingMark;
+  Phase phase_ = Phase::kSyncingSyncPosition;
   uint64_t nonce_ = 0;
   Duration request_time_ = kDistantPast;
   Duration round_time_{};

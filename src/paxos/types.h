@@ -57,11 +57,11 @@ struct StoredState {
   std::vector<EntryPointer> entries;  // Consecutive, from checkpoint.position().index() + 1.
 };
 
-// What the host found when it compared the disk with a PaxosState::mark that it recorded elsewhere.
+// What the host found when it compared the disk with a PaxosState::sync_position that it recorded elsewhere.
 enum class DiskVerdict : uint8_t {
   kCurrent,
   kRebooted,    // Current by all evidence on the machine's disks, which may have been rolled back together.
-  kUnverified,  // No mark was recorded for this disk, or it is a copy whose source is retired.
+  kUnverified,  // No sync position was recorded for this disk, or it is a copy whose source is retired.
   kCopied,      // A copy whose source may still run. It counts as lost data for as long as the host reports this.
   kBehind,
 };
@@ -84,8 +84,8 @@ struct Write {
   std::optional<pb::PaxosCheckpoint> checkpoint;  // Store it, and delete the entries at and before its index.
   std::vector<EntryPointer> entries;
   pb::PaxosState state;
-  // The host must not record `state.mark` outside the store. What it has recorded describes the lost disk, which is
-  // trusted again if it comes back before recovery ends.
+  // The host must not record `state.sync_position` outside the store. What it has recorded describes the lost disk,
+  // which is trusted again if it comes back before recovery ends.
   bool has_lost_data = false;
 };
 

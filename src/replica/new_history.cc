@@ -79,12 +79,15 @@ void HistoryRewriter::replace_log(const NewHistory& history) {
   paxos::Write write{.truncate_from = old_log_.checkpoint.position().index() + 1};
   write.state.set_promised_ballot(ballot);
   write.state.set_restored_index(store_.get_state().applied_index());
-  // These marks supersede those of the old history, and tell each empty member that it has lost nothing of the new one.
+  // These sync positions supersede those of the old history, and tell each empty member that it has lost nothing of the
+  // new one.
   for (const pb::PaxosMember& member : history.members.members()) {
     const bool is_own = member.id() == history.member_id;
-    pb::ProgressMark& mark = is_own ? *write.state.mutable_mark() : *write.state.add_peer_marks();
-    mark.set_member_id(member.id());
-    mark.set_incarnation(std::max(time_ms << kIncarnationShift, history.recorded_incarnation + kIncarnationMargin));
+    pb::SyncPosition& sync_position =
+        is_own ? *write.state.mutable_sync_position() : *write.state.add_peer_sync_positions();
+    sync_position.set_member_id(member.id());
+    sync_position.set_incarnation(
+        std::max(time_ms << kIncarnationShift, history.recorded_incarnation + kIncarnationMargin));
   }
   pb::PaxosCheckpoint& checkpoint = write.checkpoint.emplace();
   *checkpoint.mutable_configuration() = history.members;

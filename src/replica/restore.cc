@@ -70,10 +70,10 @@ void MemberRestore::import_backup(const fs::path& backup_file) {
 
 void MemberRestore::replace_store(NewHistory history) {
   history.member_id = config_.member_id;
-  if (const std::string mark = directory_.read_recorded_mark(); !mark.empty())
-    history.recorded_incarnation = store::decode_number(mark);
+  if (const std::string sync_position = directory_.read_recorded_position(); !sync_position.empty())
+    history.recorded_incarnation = store::decode_number(sync_position);
   rewriter_->start_history(history);
-  const std::string first_mark = store::read_progress_mark(database_->get_buffer().get_database());
+  const std::string first_position = store::read_sync_position(database_->get_buffer().get_database());
   rewriter_.reset();
   database_.reset();
 
@@ -84,7 +84,7 @@ void MemberRestore::replace_store(NewHistory history) {
     fs::rename(staging_path_, store_path);
     os::sync_parent_directory(store_path);
     // Only this store, and no copy of it, may start the generation without all members.
-    directory_.record_progress(first_mark);
+    directory_.record_progress(first_position);
   } catch (const std::system_error&) {
     if (fs::exists(store_path)) fs::rename(store_path, staging_path_);
     resolve_replacement();

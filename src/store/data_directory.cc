@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMarkBytes = 2 * kNumberBytes;
+constexpr size_t kSyncPositionBytes = 2 * kNumberBytes;
 constexpr size_t kProbeBytes = 32 << 20;
 constexpr size_t kReadBlockBytes = 1 << 20;
 constexpr int kReadAttemptCount = 4;
@@ -61,7 +61,7 @@ void copy_store(const fs::path& source, const fs::path& destination) {
 
 DataDirectory::DataDirectory(fs::path path, const fs::path& progress_file, std::string memory_file_prefix)
     : path_(std::move(path)),
-      mark_file_(progress_file, kMarkBytes),
+      sync_position_file_(progress_file, kSyncPositionBytes),
       epoch_file_(progress_file.parent_path() / "epoch.bin", kNumberBytes),
       memory_file_prefix_(std::move(memory_file_prefix)) {}
 
@@ -82,12 +82,13 @@ bool DataDirectory::is_original() const {
   const std::string identity = read_store_identity();
   const pb::StoreLocation location = read_store_location(get_store_path());
   return !identity.empty() && !location.is_retired() &&
-         (location.identity() == identity || mark_file_.read_contents().store_identity == identity);
+         (location.identity() == identity || sync_position_file_.read_contents().store_identity == identity);
 }
 
-void DataDirectory::disown_recorded_mark(std::string_view min_mark) {
-  const std::string mark = std::max({read_recorded_mark(), std::string(min_mark), std::string(kMarkBytes, '\0')});
-  mark_file_.write_contents(std::string(ProgressFile::kIdentityBytes, '\0'), mark);
+void DataDirectory::disown_recorded_position(std::string_view min_position) {
+  const std::string sync_position =
+      std::max({read_recorded_position(), std::string(min_position), std::string(kSyncPositionBytes, '\0')});
+  sync_position_file_.write_contents(std::string(ProgressFile::kIdentityBytes, '\0'), sync_position);
 }
 
 void DataDirectory::check_exportable() const {
@@ -104,19 +105,20 @@ void DataDirectory::export_store(const fs::path& destination, int64_t expiry_tim
   check_exportable();
   pb::StoreLocation exported;
   exported.mutable_permit()->set_expiry_time_ms(expiry_time_ms);
-  exported.mutable_permit()->set_sync_position(std::max(read_recorded_mark(), read_memory_mark(read_store_identity())));
+  exported.mutable_permit()->set_sync_position(
+      std::max(read_recorded_position(), read_memory_position(read_store_identity())));
   copy_files(get_store_path(), destination, fs::copy_options::none);
   pb::StoreLocation retired;
   retired.set_is_retired(true);
   write_store_location(get_store_path(), retired);
-  disown_recorded_mark();
+  disown_recorded_position();
   write_store_location(destination, exported);
 }
 
 bool DataDirectory::adopt_store() {
   check_store_exists();
   if (is_original()) return false;
-  disown_recorded_mark(read_store_location(get_store_path()).permit().sync_position());
+  disown_recorded_position(read_store_location(get_store_path()).permit().sync_position());
   record_store_identity(get_store_path(), read_store_identity());
   return true;
 }
@@ -198,12 +200,12 @@ const std::string& DataDirectory::get_store_identity() {
 }
 
 ProgressFile DataDirectory::make_memory_file(std::string_view store_identity) const {
-  return {memory_file_prefix_ + encode_hex(store_identity), kMarkBytes, ProgressFile::Lifetime::kUntilReboot};
+  return {memory_file_prefix_ + encode_hex(store_identity), kSyncPositionBytes, ProgressFile::Lifetime::kUntilReboot};
 }
 
-std::string DataDirectory::read_recorded_mark() const { return mark_file_.read_contents().value; }
+std::string DataDirectory::read_recorded_position() const { return sync_position_file_.read_contents().value; }
 
-std::string DataDirectory::read_memory_mark(std::string_view store_identity) const {
+std::string DataDirectory::read_memory_position(std::string_view store_identity) const {
   return memory_file_prefix_.empty() ? "" : make_memory_file(store_identity).read_contents().value;
 }
 
@@ -212,26 +214,26 @@ EpochNumber DataDirectory::read_recorded_epoch() const {
   return recorded.store_identity == read_store_identity() ? decode_number(recorded.value) : 0;
 }
 
-paxos::DiskVerdict DataDirectory::check_store(std::string_view stored_mark, EpochNumber stored_epoch) const {
+paxos::DiskVerdict DataDirectory::check_store(std::string_view stored_position, EpochNumber stored_epoch) const {
   using enum paxos::DiskVerdict;
-  const ProgressFile::Contents recorded = mark_file_.read_contents();
+  const ProgressFile::Contents recorded = sync_position_file_.read_contents();
   const std::string identity = read_store_identity();
-  const std::string memory_mark = read_memory_mark(identity);
-  if (std::max(recorded.value, memory_mark) > stored_mark) return kBehind;
-  if (!is_original()) return stored_mark == std::string(kMarkBytes, '\0') ? kUnverified : kCopied;
+  const std::string memory_position = read_memory_position(identity);
+  if (std::max(recorded.value, memory_position) > stored_position) return kBehind;
+  if (!is_original()) return stored_position == std::string(kSyncPositionBytes, '\0') ? kUnverified : kCopied;
   // A store that lacks only an epoch has all its votes, but must not serve the older epoch.
   if (recorded.store_identity != identity || read_recorded_epoch() > stored_epoch) return kUnverified;
-  return memory_mark.empty() && !memory_file_prefix_.empty() ? kRebooted : kCurrent;
+  return memory_position.empty() && !memory_file_prefix_.empty() ? kRebooted : kCurrent;
 }
 
-void DataDirectory::record_progress(std::string_view mark) {
+void DataDirectory::record_progress(std::string_view sync_position) {
   if (!has_recorded_location_) record_store_identity(get_store_path(), get_store_identity());
   has_recorded_location_ = true;
-  mark_file_.write_contents(get_store_identity(), mark);
+  sync_position_file_.write_contents(get_store_identity(), sync_position);
   if (memory_file_prefix_.empty()) return;
   if (!memory_file_) memory_file_ = make_memory_file(get_store_identity());
   try {
-    memory_file_->write_contents(get_store_identity(), mark);
+    memory_file_->write_contents(get_store_identity(), sync_position);
   } catch (const std::system_error& error) {
     spdlog::warn("progress_not_copied error={}", error.what());
     memory_file_prefix_.clear();

@@ -18,7 +18,7 @@ class DataDirectory {
  public:
   // `progress_file` must be outside `path`, so that restoring `path` does not restore it. The counters file and the
   // epoch file are beside it. Unless `memory_file_prefix` is empty, a file in a tmpfs whose path starts with it holds a
-  // copy of the mark, which survives the rollback of every disk for as long as the kernel runs.
+  // copy of the sync position, which survives the rollback of every disk for as long as the kernel runs.
   DataDirectory(std::filesystem::path path, const std::filesystem::path& progress_file,
                 std::string memory_file_prefix = {});
 
@@ -47,19 +47,21 @@ class DataDirectory {
   // Blocks while it reads the whole store. Returns whether it archived the store.
   bool archive_unreadable_store() const;
 
-  // Empty if no mark is recorded, or if the file is damaged.
-  std::string read_recorded_mark() const;
-  // `stored_mark` and `stored_epoch` are the last progress mark and the last epoch in the store.
-  paxos::DiskVerdict check_store(std::string_view stored_mark, EpochNumber stored_epoch) const;
+  // Empty if no sync position is recorded, or if the file is damaged.
+  std::string read_recorded_position() const;
+  // `stored_position` and `stored_epoch` are the last sync position and the last epoch in the store.
+  paxos::DiskVerdict check_store(std::string_view stored_position, EpochNumber stored_epoch) const;
   // Both are durable on return. The store must have synced the value before: a power loss between two concurrent syncs
   // would look like a loss of data, on all members at once.
-  void record_progress(std::string_view mark);
+  void record_progress(std::string_view sync_position);
   // If the epoch file cannot be created, logs a warning and records nothing. The next call tries again.
   void record_epoch(EpochNumber epoch);
   // 0 unless an epoch of the current store is recorded.
   EpochNumber read_recorded_epoch() const;
 
-  std::filesystem::path get_counters_file() const { return mark_file_.get_path().parent_path() / kCountersFileName; }
+  std::filesystem::path get_counters_file() const {
+    return sync_position_file_.get_path().parent_path() / kCountersFileName;
+  }
 
   // True if the disk takes a write of the size that opening the store needs.
   bool accepts_writes() const;
@@ -73,17 +75,17 @@ class DataDirectory {
   // The store is where it was created or adopted, so no other machine has its votes.
   bool is_original() const;
   std::unique_ptr<RocksTables> open_or_salvage_tables() const;
-  // Keeps the recorded mark, or raises it to `min_mark`, as that of an unknown store.
-  void disown_recorded_mark(std::string_view min_mark = {});
+  // Keeps the recorded sync position, or raises it to `min_position`, as that of an unknown store.
+  void disown_recorded_position(std::string_view min_position = {});
   // Empty if the store is absent.
   std::string read_store_identity() const;
   const std::string& get_store_identity();
   ProgressFile make_memory_file(std::string_view store_identity) const;
   // Empty after a reboot.
-  std::string read_memory_mark(std::string_view store_identity) const;
+  std::string read_memory_position(std::string_view store_identity) const;
 
   std::filesystem::path path_;
-  ProgressFile mark_file_;
+  ProgressFile sync_position_file_;
   ProgressFile epoch_file_;
   bool has_recorded_location_ = false;
   bool has_written_epoch_ = false;

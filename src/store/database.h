@@ -70,7 +70,7 @@ struct WriteBatch {
   // Unless empty: the database may delete each row of the archive whose value starts with lower bytes.
   std::string first_archived_day;
   // Unless empty: once this batch is durable, record these bytes outside the database. They increase bytewise.
-  std::string progress_mark;
+  std::string sync_position;
   // Unless its epoch is 0: to record outside the database.
   HistoryCounters counters;
 };

@@ -23,9 +23,9 @@ DiskDatabase::DiskDatabase(DataDirectory directory, Handlers handlers)
   std::exception_ptr failure;
   try {
     failure = open_tables();
-    stored_mark_ = read_progress_mark(*this);
+    stored_position_ = read_sync_position(*this);
     stored_epoch_ = read_stored_epoch(*this);
-    verdict_ = directory_.check_store(stored_mark_, stored_epoch_);
+    verdict_ = directory_.check_store(stored_position_, stored_epoch_);
   } catch (const std::runtime_error&) {
     if (tables_ || !directory_.is_disk_full()) throw;
     // A store that could not be created has nothing to read. The member reports the failure until there is space.
@@ -82,10 +82,10 @@ void DiskDatabase::report_failure(const std::exception_ptr& failure) {
 
 void DiskDatabase::track_progress(const WriteBatch& batch, UnsyncedWork& unsynced) {
   if (batch.counters.epoch > stored_epoch_) unsynced.epoch = stored_epoch_ = batch.counters.epoch;
-  if (batch.progress_mark.empty()) return;
-  unsynced.progress_mark = batch.progress_mark;
-  // A store that has a new mark also has every earlier epoch.
-  if (std::exchange(stored_mark_, batch.progress_mark) != batch.progress_mark) unsynced.epoch = 0;
+  if (batch.sync_position.empty()) return;
+  unsynced.sync_position = batch.sync_position;
+  // A store that has a new sync position also has every earlier epoch.
+  if (std::exchange(stored_position_, batch.sync_position) != batch.sync_position) unsynced.epoch = 0;
 }
 
 void DiskDatabase::run_writer() {
@@ -139,7 +139,7 @@ std::optional<DiskDatabase::Batches> DiskDatabase::take_batches(std::optional<Cl
 void DiskDatabase::sync_writes(UnsyncedWork work) {
   const Clock::time_point start_time = Clock::now();
   tables_->sync_writes();
-  if (!work.progress_mark.empty()) directory_.record_progress(work.progress_mark);
+  if (!work.sync_position.empty()) directory_.record_progress(work.sync_position);
   if (work.epoch > 0) directory_.record_epoch(work.epoch);
   tables_->set_first_retained_block(work.first_retained_block);
   const std::lock_guard lock(mutex_);

@@ -59,8 +59,8 @@ class DiskDatabase final : public Database {
   // What becomes due at the next fsync.
   struct UnsyncedWork {
     std::optional<Clock::time_point> sync_deadline;
-    std::string progress_mark;
-    EpochNumber epoch = 0;  // 0 unless it was stored after the last change of the mark.
+    std::string sync_position;
+    EpochNumber epoch = 0;  // 0 unless it was stored after the last change of the sync position.
     uint64_t first_retained_block = 0;
     Discards discards;
   };
@@ -88,7 +88,7 @@ class DiskDatabase final : public Database {
   RequestFilter request_filter_;
   paxos::DiskVerdict verdict_ = paxos::DiskVerdict::kUnverified;
   // Only the writer thread uses these after the construction.
-  std::string stored_mark_;
+  std::string stored_position_;
   EpochNumber stored_epoch_ = 0;
 
   mutable std::mutex mutex_;

@@ -12,8 +12,8 @@ pb::PaxosState read_paxos_state(const Database& database) {
   return parse_row<pb::PaxosState>(database.find_row(Table::kState, kStateKey).value_or(""));
 }
 
-std::string encode_mark(const pb::ProgressMark& mark) {
-  return encode_number(mark.incarnation()) + encode_number(mark.write_sequence());
+std::string encode_sync_position(const pb::SyncPosition& sync_position) {
+  return encode_number(sync_position.incarnation()) + encode_number(sync_position.write_sequence());
 }
 
 }  // namespace
@@ -50,9 +50,11 @@ void LogStore::write_state(const paxos::Write& write) {
     last_index_ = entry->index();
   }
   buffer_.put_row(Table::kState, kStateKey, write.state.SerializeAsString());
-  if (!write.has_lost_data) buffer_.set_progress_mark(encode_mark(write.state.mark()));
+  if (!write.has_lost_data) buffer_.set_sync_position(encode_sync_position(write.state.sync_position()));
 }
 
-std::string read_progress_mark(const Database& database) { return encode_mark(read_paxos_state(database).mark()); }
+std::string read_sync_position(const Database& database) {
+  return encode_sync_position(read_paxos_state(database).sync_position());
+}
 
 }  // namespace clustermap::store

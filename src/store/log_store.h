@@ -19,7 +19,7 @@ class LogStore {
   paxos::LogIndex last_index_ = 0;
 };
 
-// Returns the WriteBatch::progress_mark of the last Paxos write that `database` holds.
-std::string read_progress_mark(const Database& database);
+// Returns the WriteBatch::sync_position of the last Paxos write that `database` holds.
+std::string read_sync_position(const Database& database);
 
 }  // namespace clustermap::store

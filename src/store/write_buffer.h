@@ -31,7 +31,7 @@ class WriteBuffer {
   void request_sync(Sync sync) { open_batch_.sync = std::max(open_batch_.sync, sync); }
   void set_first_retained_block(uint64_t block_number) { open_batch_.first_retained_block = block_number; }
   void set_first_archived_day(std::string day) { open_batch_.first_archived_day = std::move(day); }
-  void set_progress_mark(std::string mark) { open_batch_.progress_mark = std::move(mark); }
+  void set_sync_position(std::string sync_position) { open_batch_.sync_position = std::move(sync_position); }
   void set_counters(const HistoryCounters& counters) { open_batch_.counters = counters; }
   // The sequence number of the batch that collects mutations now.
   uint64_t get_open_sequence() const { return open_batch_.sequence; }

@@ -134,7 +134,7 @@ class Member(Node):
         return self.get("/v1/status", timeout_s=5).json
 
     def delete_memory_files(self) -> None:
-        """Deletes the copies of the progress mark, as a reboot does."""
+        """Deletes the copies of the sync position, as a reboot does."""
         for file in Path("/dev/shm").glob(f"clustermap-{self.cluster.cluster_id}-{self.id}-*"):
             file.unlink(missing_ok=True)
 

@@ -49,7 +49,7 @@ def cut_power_with_lagging_members(injector):
 
 
 def zero_log_sector_with_lagging_members(injector):
-    """The store takes the sector for the end of its write-ahead log, so only a synced progress mark shows the loss."""
+    """The store takes the sector for the end of its write-ahead log, so only a synced sync position shows the loss."""
     members = injector.shuffle_members()
 
     def zero_log_sector():

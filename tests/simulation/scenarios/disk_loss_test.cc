@@ -56,7 +56,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, DiskLoss, testing::Range(0, 4));
 TEST_P(DiskLoss, EmptyDiskDoesNotVote) { expect_write_to_survive({}); }
 
 TEST_P(DiskLoss, RestoredDataDirectoryDoesNotVote) {
-  expect_write_to_survive({old_image.tables, victim->get_disk().get_synced_image().progress_mark});
+  expect_write_to_survive({old_image.tables, victim->get_disk().get_synced_image().sync_position});
 }
 
 TEST_P(DiskLoss, UnnoticedRollbackIsRepairedFromTheOnlyReachableHolder) {

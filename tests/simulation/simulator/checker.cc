@@ -9,6 +9,8 @@ Checker::Checker(Cluster& cluster, pb::PaxosConfiguration configuration)
 
 void Checker::check_machine(const Machine& machine) {
   if (allows_history_loss_) return;
+  check_invariant(allows_stops_ || !machine.get_node()->get_claim_judge().get_contradicted_claim(),
+                  "claims: member {} has stopped for an epoch that the cluster has", machine.get_id());
   check_chosen_entries(machine);
   check_results(machine);
 }
@@ -88,6 +90,7 @@ void Checker::apply_result(pb::CommandResult result) {
                     result.command_index(), result.epoch());
     std::string& value = records_[is_update ? result.body() : std::string(kBootstrapKey)];
     if (is_update) value = compute_updated_value(value, result.request_id());
+    if (cluster_.get_options().has_generation) records_[std::string(kGenerationKeys[0])] = kGeneration;
     epoch_records_[result.epoch()] = records_;
   }
   result.clear_body();

@@ -2,11 +2,13 @@
 
 #include <set>
 
+#include "base/generation.h"
 #include "simulator/machine.h"
 
 namespace clustermap::simulation {
 
 inline constexpr std::string_view kBootstrapKey = "t/bootstrap";
+inline constexpr std::string_view kGeneration = "1 0123456789abcdef0123456789abcdef";
 
 // Checks safety after every step, against the first observation of each fact and a sequential model of the records.
 // A failed check throws a Violation.
@@ -26,6 +28,8 @@ class Checker {
 
   // For scenarios that leave the fault model: from now on, members may choose different histories.
   void allow_history_loss() { allows_history_loss_ = true; }
+  // For scenarios with a false claim.
+  void allow_stops() { allows_stops_ = true; }
   bool allows_history_loss() const { return allows_history_loss_; }
 
   // The latest chosen configuration.
@@ -42,6 +46,7 @@ class Checker {
 
   Cluster& cluster_;
   bool allows_history_loss_ = false;
+  bool allows_stops_ = false;
   pb::PaxosConfiguration configuration_;
   std::vector<std::optional<uint64_t>> chosen_hashes_;  // Unknown if trimmed before it was observed.
   std::vector<pb::CommandResult> results_;

@@ -10,6 +10,7 @@ struct ClusterOptions {
   replica::Settings settings{};
   Duration tick_interval = 10ms;
   Duration max_step_delay = 50us;  // Inputs that arrive within it share one flush.
+  bool has_generation = false;     // Without one, the rules for copies, reboots and claims are off.
 };
 
 std::string make_address(MemberId member_id);

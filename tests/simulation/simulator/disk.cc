@@ -67,7 +67,7 @@ void Disk::sync_batches(uint64_t sequence) {
   write_batches(sequence);
   for (; progress_.synced_sequence < sequence; ++progress_.synced_sequence) {
     apply_batch(*unsynced_batches_.front(), synced_image_.tables);
-    synced_image_.progress_mark = std::max(synced_image_.progress_mark, unsynced_batches_.front()->progress_mark);
+    synced_image_.sync_position = std::max(synced_image_.sync_position, unsynced_batches_.front()->sync_position);
     unsynced_batches_.pop_front();
   }
 }

@@ -17,7 +17,7 @@ class Disk final : public store::Database {
   // What survives a power loss.
   struct Image {
     Tables tables;
-    std::string progress_mark;  // Stored outside the data directory.
+    std::string sync_position;  // Stored outside the data directory.
   };
 
   explicit Disk(Image image = {}) : written_tables_(image.tables), synced_image_(std::move(image)) {}

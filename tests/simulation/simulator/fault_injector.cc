@@ -241,8 +241,8 @@ void FaultInjector::roll_back_disk(Machine& machine) {
   for (const Machine* other : cluster_.get_machines()) {
     if (scheduler_.draw_chance(0.5)) saved_images_[other->get_id()] = other->get_disk().get_synced_image();
   }
-  // Restoring only the data directory keeps the progress mark; rolling back the whole machine does not.
-  if (scheduler_.draw_chance(0.5)) image.progress_mark = machine.get_disk().get_synced_image().progress_mark;
+  // Restoring only the data directory keeps the sync position; rolling back the whole machine does not.
+  if (scheduler_.draw_chance(0.5)) image.sync_position = machine.get_disk().get_synced_image().sync_position;
   replace_disk(machine, std::move(image));
 }
 

@@ -15,14 +15,17 @@ Machine::Machine(Cluster& cluster, MemberId member_id, pb::PaxosConfiguration se
 void Machine::start_process() {
   if (node_) return;
   scheduler_.record_event("process_started", "member={}", member_id_);
-  const bool is_behind = store::read_progress_mark(disk_) < disk_.get_synced_image().progress_mark;
+  const bool is_behind = store::read_sync_position(disk_) < disk_.get_synced_image().sync_position;
   replica::NodeOptions options{.member_id = member_id_,
                                .seed_configuration = seed_configuration_,
                                .disk_verdict = is_behind ? paxos::DiskVerdict::kBehind : paxos::DiskVerdict::kCurrent,
                                .random_seed = scheduler_.draw_number(),
                                .settings = cluster_.get_options().settings};
-  if (is_copy_ && !is_behind) options.disk_verdict = paxos::DiskVerdict::kUnverified;
+  if (is_rebooted_ && !is_behind) options.disk_verdict = paxos::DiskVerdict::kRebooted;
+  if (copy_verdict_ && !is_behind) options.disk_verdict = *copy_verdict_;
   add_write(*options.bootstrap_writes.mutable_writes(), kBootstrapKey, "");
+  if (cluster_.get_options().has_generation)
+    add_write(*options.bootstrap_writes.mutable_writes(), kGenerationKeys[0], kGeneration);
   // A rollback that nobody notices, followed by a vote with a bare majority, is outside the fault model.
   if (has_lost_data_ && !cluster_.get_checker().allows_history_loss()) options.settings.paxos.recovery_timeout = 1h;
   node_ = std::make_unique<replica::Node>(std::move(options), disk_, static_cast<replica::Host&>(*this));
@@ -72,10 +75,10 @@ void Machine::replace_disk(Disk::Image image) {
   published_epochs_.clear();
 }
 
-void Machine::copy_disk() {
+void Machine::copy_disk(bool is_adopted) {
   crash_process(/*closes_connections=*/true);
   scheduler_.record_event("disk_copied", "member={}", member_id_);
-  is_copy_ = true;
+  copy_verdict_ = is_adopted ? paxos::DiskVerdict::kUnverified : paxos::DiskVerdict::kCopied;
   has_recovered_ = false;
 }
 
@@ -175,8 +178,11 @@ void Machine::schedule_sync() {
   const Duration delay = sync_latency_ + scheduler_.draw_duration(sync_latency_ / 8);
   schedule_once(process_.is_sync_scheduled, delay, [this, sequence = disk_.get_last_sequence()] {
     if (process_.has_storage_failed) return;
+    const std::string previous_position = disk_.get_synced_image().sync_position;
     disk_.sync_batches(sequence);
-    is_copy_ = false;
+    // A real member records its location with the first sync position, which a copy without an adoption withholds.
+    if (disk_.get_synced_image().sync_position != previous_position) is_rebooted_ = false;
+    if (copy_verdict_ == paxos::DiskVerdict::kUnverified) copy_verdict_.reset();
     if (scheduler_.draw_chance(0.5)) disk_.write_batches(disk_.get_last_sequence());
     post_input([progress = disk_.get_progress()](replica::Node& node) { node.handle_write_progress(progress); });
   });
@@ -234,6 +240,7 @@ void Machine::track_recovery() {
   if (process_.role != paxos::State::kRecovering &&
       disk_.get_progress().synced_sequence >= process_.recovery_sequence) {
     has_recovered_ = true;
+    copy_verdict_.reset();
     if (std::exchange(has_lost_data_, false)) cluster_.get_checker().check_durability();
   }
 }

@@ -29,10 +29,14 @@ class Machine final : private replica::Host {
   void crash_process(bool closes_connections);
   void report_disconnection(MemberId peer_id);
   void set_paused(bool is_paused);
-  // Crashes the process and replaces the disk. `image.progress_mark` decides whether the member can notice by itself.
+  // Crashes the process and replaces the disk. `image.sync_position` decides whether the member can notice by itself.
   void replace_disk(Disk::Image image);
   // Crashes the process and moves it to an exact copy of the disk, which it cannot tell from an old one.
-  void copy_disk();
+  // Unless `is_adopted`, the copy counts as lost data until its recovery is durable, or until adopt_disk().
+  void copy_disk(bool is_adopted = true);
+  void adopt_disk() { copy_verdict_ = paxos::DiskVerdict::kUnverified; }
+  // The next starts find no copy of the sync position in memory, until one has synced a write.
+  void clear_memory() { is_rebooted_ = true; }
   // The disk takes no more writes until the next start.
   void fail_storage();
   void set_sync_latency(Duration sync_latency) { sync_latency_ = sync_latency; }
@@ -86,7 +90,8 @@ class Machine final : private replica::Host {
   std::map<replica::Stage, EpochNumber> published_epochs_;
   bool has_lost_data_ = false;
   bool has_recovered_ = false;
-  bool is_copy_ = false;  // Until the first sync.
+  std::optional<paxos::DiskVerdict> copy_verdict_;
+  bool is_rebooted_ = false;
 
   // Reset by a crash.
   struct Process {

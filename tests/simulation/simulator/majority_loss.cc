@@ -61,7 +61,7 @@ void check_restore_with_majority(Cluster& cluster, Client& client) {
 
 void check_majority_loss(Cluster& cluster, Client& client) {
   Scheduler& scheduler = cluster.get_scheduler();
-  // Every member learns and syncs a mark of every other.
+  // Every member learns and syncs a sync position of every other.
   scheduler.run_for(1s);
   const std::vector<Machine*> members = cluster.get_members();
   std::map<Machine*, Disk::Image> old_images;
@@ -76,9 +76,10 @@ void check_majority_loss(Cluster& cluster, Client& client) {
 
   scheduler.record_event("majority_lost", "count={}", victims.size());
   for (Machine* machine : victims) {
-    // Without a survivor, the member's own mark is the only evidence.
-    const bool keeps_mark = victims.size() == members.size() || scheduler.draw_chance(0.5);
-    machine->replace_disk({.progress_mark = keeps_mark ? machine->get_disk().get_synced_image().progress_mark : ""});
+    // Without a survivor, the member's own sync position is the only evidence.
+    const bool keeps_sync_position = victims.size() == members.size() || scheduler.draw_chance(0.5);
+    machine->replace_disk(
+        {.sync_position = keeps_sync_position ? machine->get_disk().get_synced_image().sync_position : ""});
   }
   for (int round = 0; round < 2; ++round) {
     for (Machine* machine : members) {
@@ -99,7 +100,7 @@ void check_majority_loss(Cluster& cluster, Client& client) {
     if (machine == restored) {
       image = restore_image(old_images[machine], machine->get_id(), cluster.get_checker().get_configuration());
     } else if (scheduler.draw_chance(0.5)) {
-      image.progress_mark = old_images[machine].progress_mark;
+      image.sync_position = old_images[machine].sync_position;
     }
     machine->replace_disk(std::move(image));
   }

@@ -4,6 +4,7 @@
 #include "simulator/fault_sequences.h"
 #include "simulator/majority_loss.h"
 #include "simulator/restart_sequences.h"
+#include "simulator/rollback_sequences.h"
 
 namespace clustermap::simulation {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kLivenessTimeout = 20s;
 ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
   constexpr uint64_t kFirstSeedWithDefaultCatchUp = 500'000;
   constexpr uint64_t kFirstSeedThatTrimsResults = 1'000'000;
+  constexpr uint64_t kFirstSeedWithClaims = 2'000'000;
   ClusterOptions options{.member_count = scheduler.draw_element<MemberId>({1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 6}),
                          .tick_interval = 25ms,
                          .max_step_delay = scheduler.draw_element<Duration>({200us, 5ms})};
@@ -33,6 +35,8 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
     if (paxos.max_message_bytes == 500) options.settings.max_unpublished_writes = 5;
   }
   if (seed >= kFirstSeedThatTrimsResults) options.settings.retention.result_count = 100;
+  options.has_generation = seed >= kFirstSeedWithClaims;
+  if (options.has_generation) paxos.listening_time = scheduler.draw_element<Duration>({3s, paxos.listening_time});
   return options;
 }
 
@@ -51,11 +55,15 @@ class RandomRun {
     const Duration fault_phase_duration = 2s + scheduler_.draw_duration(10s);
     schedule_operation(scheduler_.draw_element<Duration>({40ms, 150ms, 500ms}),
                        scheduler_.get_time() + fault_phase_duration);
+    if (cluster_.get_options().has_generation) schedule_true_claims(cluster_, fault_phase_duration + 5s);
     scheduler_.run_for(fault_phase_duration);
     injector.freeze_faults();
     check_progress_with_majority(injector);
     check_convergence(injector);
-    if (scheduler_.draw_chance(0.25)) {
+    if (cluster_.get_options().has_generation) {
+      scheduler_.draw_element<decltype(&check_rollback)>(
+          {check_rollback, check_rollback, check_late_claim, check_copied_majority})(cluster_, client_);
+    } else if (scheduler_.draw_chance(0.25)) {
       check_majority_loss(cluster_, client_);
     } else if (cluster_.get_members().size() >= kMinMemberCountForSequences && scheduler_.draw_chance(0.5)) {
       (scheduler_.draw_chance(0.3) ? isolate_successive_leaders : wipe_unannounced_voter)(cluster_, client_);

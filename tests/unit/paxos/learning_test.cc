@@ -127,8 +127,8 @@ TEST_F(Learning, ReadWaitsForWhatARestartedFollowerMayHaveVotedFor) {
   for (Packet& packet : withheld_packets) {
     if (packet.sender_id != 4) continue;
     packet.message.mutable_accepted()->clear_durable_index();
-    pb::ProgressMark& mark = *packet.message.mutable_marks()->rbegin();
-    mark.set_incarnation(mark.incarnation() + 1);
+    pb::SyncPosition& sync_position = *packet.message.mutable_sync_positions()->rbegin();
+    sync_position.set_incarnation(sync_position.incarnation() + 1);
   }
   for (const MemberId id : {4, 5}) deliver_withheld_messages(id, 1);
   ASSERT_THAT(members[1].chosen_payloads, IsEmpty());

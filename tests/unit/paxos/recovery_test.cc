@@ -39,7 +39,7 @@ TEST_F(DiskRecovery, SuspectMemberNeedsThreePeersEvenAfterAnotherRestart) {
   EXPECT_FALSE(get_core(5).is_suspect());
 }
 
-TEST_F(DiskRecovery, MarkThatTheLeaderRelayedExposesARollback) {
+TEST_F(DiskRecovery, SyncPositionThatTheLeaderRelayedExposesARollback) {
   start_cluster();
   const StoredState old_disk = members[5].disk;
   propose(1, "a");

@@ -214,9 +214,10 @@ class RestartAfterRestore : public TestCluster {
     disk.state.set_restored_index(10);
     for (MemberId id = 1; id <= 5; ++id) {
       disk.checkpoint.mutable_configuration()->add_members()->set_id(id);
-      pb::ProgressMark& mark = id == 1 ? *disk.state.mutable_mark() : *disk.state.add_peer_marks();
-      mark.set_member_id(id);
-      mark.set_incarnation(kSuspectIncarnationIncrement);
+      pb::SyncPosition& sync_position =
+          id == 1 ? *disk.state.mutable_sync_position() : *disk.state.add_peer_sync_positions();
+      sync_position.set_member_id(id);
+      sync_position.set_incarnation(kSuspectIncarnationIncrement);
     }
     restored_disk = disk;
     for (MemberId id = 1; id <= 5; ++id) start_with_snapshot(id);

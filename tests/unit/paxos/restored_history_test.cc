@@ -19,7 +19,7 @@ class RestoredHistory : public TestCluster {
     disk.checkpoint.mutable_position()->set_index(index);
     disk.state.set_promised_ballot(first.ballot());
     disk.state.set_intact(true);
-    disk.state.mutable_mark()->set_incarnation(incarnation);
+    disk.state.mutable_sync_position()->set_incarnation(incarnation);
     for (const MemberId id : {1, 2, 3}) disk.checkpoint.mutable_configuration()->add_members()->set_id(id);
     for (const MemberId id : member_ids) {
       members[id].disk = disk;
@@ -29,7 +29,7 @@ class RestoredHistory : public TestCluster {
     ASSERT_NE(find_leader(), 0);
   }
 
-  // Member 3 keeps a longer log with higher marks, and its messages arrive before it receives any.
+  // Member 3 keeps a longer log with higher sync positions, and its messages arrive before it receives any.
   void check_old_member_halts(uint64_t old_round, bool sends_restore_hash) {
     start_history({1, 2, 3}, old_round, 10 * kRestoredIndex, 100 * kSuspectIncarnationIncrement);
     start_member(3);

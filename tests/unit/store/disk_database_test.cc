@@ -35,7 +35,7 @@ class DiskDatabaseTest : public testing::Test {
       entry.set_index(index);
       entry.set_payload(std::string(1000, 'x'));
       paxos::Write write{.entries = {std::make_shared<pb::PaxosEntry>(entry)}};
-      write.state.mutable_mark()->set_write_sequence(index);
+      write.state.mutable_sync_position()->set_write_sequence(index);
       log.write_state(write);
       buffer.request_sync(index % 2 == 0 ? Sync::kImmediate : Sync::kDeferred);
       const std::future<void> sync_result = sync_promises.emplace_back().get_future();
@@ -201,7 +201,8 @@ TEST_F(DiskDatabaseTest, SalvagedStoreIsNoCopy) {
 
 TEST_F(DiskDatabaseTest, ReportsARebootOnlyWithoutTheMemoryFile) {
   fs::create_directory(root.get_path() / "memory");
-  directory = DataDirectory(directory.get_path(), root.get_path() / "progress", root.get_path() / "memory/mark-");
+  directory =
+      DataDirectory(directory.get_path(), root.get_path() / "progress", root.get_path() / "memory/sync_position-");
   append_entries(1);
   EXPECT_EQ(open_database().check_store(), kCurrent);
   fs::remove_all(root.get_path() / "memory");
