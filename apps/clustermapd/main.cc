@@ -10,6 +10,7 @@
 #include "base/encoding.h"
 #include "certificate_commands.h"
 #include "certificates.h"
+#include "client/trial/trial_helper.h"
 #include "cluster_directory.h"
 #include "file_owner.h"
 #include "initial_records.h"
@@ -234,6 +235,7 @@ class CommandLine {
 }  // namespace clustermap::server
 
 int main(int argument_count, char** arguments) try {
+  if (clustermap::client::is_trial_helper(arguments[0])) return clustermap::client::run_trial_helper();
   // A child is started as /proc/self/exe, which would be its name in `ps`.
   prctl(PR_SET_NAME, program_invocation_short_name);
   // Failed writes are reported as errors.

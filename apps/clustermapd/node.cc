@@ -141,11 +141,22 @@ void run_node(const NodeConfig& config) {
 
 int run_role(const NodeConfig& config, const std::string& role) {
   if (role == "canary") return canary::run_canary(config);
-  load_quarantine(config.quarantine_file);
-  if (role == "replica") return replica::run_replica(config, get_embedded_module_hash(), make_bootstrap_writes(config));
-  if (role == "gateway") return gateway::run_gateway(config, sandbox::get_embedded_module().wasm);
-  if (role == "controller") return controller::run_controller(config);
-  return relay::run_relay(config);
+  const auto run_in_scope = [&](std::optional<QuarantineScope> scope, const auto& run) {
+    return run_with_quarantine(config.quarantine_file, scope, run);
+  };
+  if (role == "replica") {
+    return run_in_scope(std::nullopt, [&] {
+      return replica::run_replica(config, get_embedded_module_hash(), make_bootstrap_writes(config));
+    });
+  }
+  if (role == "gateway") {
+    return run_in_scope(QuarantineScope::kGateway,
+                        [&] { return gateway::run_gateway(config, sandbox::get_embedded_module().wasm); });
+  }
+  if (role == "controller") {
+    return run_in_scope(QuarantineScope::kController, [&] { return controller::run_controller(config); });
+  }
+  return run_in_scope(QuarantineScope::kRelay, [&] { return relay::run_relay(config); });
 }
 
 void run_development_cluster(const std::filesystem::path& directory, uint16_t base_port) {

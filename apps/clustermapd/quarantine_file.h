@@ -17,6 +17,4 @@ auto run_with_quarantine(const std::filesystem::path& file, std::optional<Quaran
   throw;
 }
 
-inline void load_quarantine(const std::filesystem::path& file) { enable_quarantine(file, std::nullopt); }
-
 }  // namespace clustermap::server

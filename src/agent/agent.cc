@@ -1,5 +1,6 @@
 #include "agent/agent.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
@@ -59,8 +60,6 @@ class Agent final : Environment, client::SessionListener {
     if (cached_epoch && indexer_.try_index_cached_epoch(cached_epoch, state_directory_.get_cache(), get_time())) {
       dispatcher_.handle_epoch(cached_epoch);
     }
-    if (const std::string reason = indexer_.describe_unused_cache(); !reason.empty())
-      spdlog::warn("cache_unused reason={}", reason);
     admission_ = state_directory_.load_admission();
     start_service_if_ready();
     session_.emplace(group_,
@@ -295,7 +294,9 @@ class Agent final : Environment, client::SessionListener {
   StateDirectory state_directory_;
   std::optional<StateDirectory::Admission> admission_;
   StoreWriter store_;
-  client::EpochIndexer indexer_{ClusterMap(), [this] { store_.set_failing(true); }};
+  // The quarantine stops a failure on a record from repeating, and trials stop any other.
+  const UniqueDescriptor own_program_{has_failure_without_record() ? open("/proc/self/exe", O_PATH | O_CLOEXEC) : -1};
+  client::EpochIndexer indexer_{ClusterMap(), [this] { store_.set_failing(true); }, own_program_.get()};
   net::Poller poller_;
   net::Poller::Timer timer_{poller_};
   feed::TimePoint timer_time_ = feed::TimePoint::max();

@@ -7,7 +7,6 @@
 
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
-#include "controller/guarded_records.h"
 #include "controller/liveness_tracker.h"
 #include "controller/peering_tracker.h"
 #include "controller/relay_clocks.h"
@@ -15,6 +14,7 @@
 #include "controller/split_stepper.h"
 #include "controller/status_monitor.h"
 #include "module/evidence.h"
+#include "protocol/quarantine.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::controller {
@@ -125,7 +125,8 @@ class Controller {
       probe.set_clock_probe_ns(feed::encode_clock_reading(now));
       replica_.send_routed_message(message.source(), pb::ROLE_RELAY, probe);
     }
-    if (!batch.has_query() || !is_leading()) return;
+    // The gateway reports a query without an answer as `unavailable`.
+    if (!batch.has_query() || !is_leading() || !check_placement_inputs(records_)) return;
     status_.answer_query(batch.query(), [this, source = message.source()](pb::ControllerAnswer answer) {
       pb::GatewayMessage payload;
       *payload.mutable_controller_answer() = std::move(answer);
@@ -253,7 +254,7 @@ class Controller {
   }
 
   ReplicaClient replica_;
-  GuardedRecords records_;
+  const RecordSet& records_;
   RelayClocks relay_clocks_;
   feed::TimePoint leadership_start_time_ = os::BootClock::now();
   LivenessTracker tracker_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "controller/guarded_records.h"
 #include "map/acting_requests.h"
 #include "map/copies.h"
 
@@ -42,10 +41,9 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
   records_ = std::move(records);
   table_ = std::move(table);
   is_up_to_date_ = has_recorded_reports_ = has_failed_daemon_ = has_peering_daemon_ = false;
-  const GuardedRecords reader(records_);
   std::set<std::string_view> used_classes;
   daemons_.clear();
-  reader.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+  records_.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* daemon = map::decode_record<fb::Daemon>(value);
     if (daemon == nullptr) return true;
     daemons_.insert({daemon->id(), {daemon, daemon->up_from_epoch()}});
@@ -56,7 +54,7 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     for (const std::string_view name : map::list_data_classes(*daemon)) used_classes.insert(name);
     return true;
   });
-  reader.scan_records(map::kTombstonePrefix, {}, [&](std::string_view, std::string_view value) {
+  records_.scan_records(map::kTombstonePrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* tombstone = map::decode_record<fb::Tombstone>(value);
     if (tombstone == nullptr) return true;
     for (const fb::RetiredDisk* disk : *tombstone->disks()) {
@@ -70,7 +68,7 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
       daemon->second.report = report.get();
   }
   std::map<PoolId, Pool> previous_pools = std::exchange(pools_, {});
-  reader.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
+  records_.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
     const auto* record = map::decode_record<fb::Pool>(value);
     if (record != nullptr && key == map::make_pool_key(record->id())) {
       Pool& pool = pools_[record->id()] = std::move(previous_pools[record->id()]);

@@ -44,13 +44,13 @@ bool PlacementHistory::has_other_mapping(const fb::Pool& pool, const map::Placem
                                          EpochNumber decision_epoch, EpochNumber notice_epoch) {
   if (versions_.empty() || versions_.back().first_epoch <= decision_epoch) return false;
   const uint32_t pg = placement.pg;
-  const map::ActingSet stored = map::find_acting_set(versions_.back().records, pool.id(), pg);
+  const map::ActingSet stored = map::find_acting_set(versions_.back().sections, pool.id(), pg);
   const std::array keys{map::make_pool_key(pool.id()), map::make_override_key(pool.id(), pg),
                         map::make_acting_group_key(pool.id(), pg)};
   // During a split, an override of any ancestor can apply.
   bool may_have_parent = pool.placement_pg_count() != 0;
   // The filter knows only the selected daemons under the current rule of the pool.
-  bool defeats_filter = may_have_parent || versions_.back().records.find_record(keys[1]) || !stored.daemons.empty();
+  bool defeats_filter = may_have_parent || versions_.back().sections.find_record(keys[1]) || !stored.daemons.empty();
   for (size_t index = versions_.size() - 1; index > 0 && versions_[index].first_epoch > decision_epoch; --index) {
     Version& version = versions_[index];
     Version& previous = versions_[index - 1];
@@ -61,11 +61,11 @@ bool PlacementHistory::has_other_mapping(const fb::Pool& pool, const map::Placem
         !(version.changes_daemon && (defeats_filter || version.may_move_pg(previous, pool, pg)))) {
       continue;
     }
-    const auto* previous_pool = map::find_decoded<fb::Pool>(previous.records, keys[0]);
+    const auto* previous_pool = map::find_decoded<fb::Pool>(previous.sections, keys[0]);
     if (previous_pool == nullptr) return true;
     const Result<map::Placement> other = previous.locator.locate_pg(*previous_pool, pg);
     if (!other || other->up != placement.up) return true;
-    const bool has_same_sequence = map::find_acting_set(previous.records, pool.id(), pg).sequence == stored.sequence;
+    const bool has_same_sequence = map::find_acting_set(previous.sections, pool.id(), pg).sequence == stored.sequence;
     if (has_same_sequence ? other->get_acting() != placement.get_acting() : version.first_epoch > notice_epoch)
       return true;
   }

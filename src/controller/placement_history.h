@@ -3,7 +3,6 @@
 #include <deque>
 #include <set>
 
-#include "controller/guarded_records.h"
 #include "controller/pg_locator.h"
 #include "controller/types.h"
 #include "map/placement_filter.h"
@@ -56,8 +55,7 @@ class PlacementHistory {
     bool may_move_pg(Version& previous, const fb::Pool& pool, uint32_t pg);
 
     ServiceTime start_time;
-    GuardedRecords records{sections};
-    PgLocator locator{records};
+    PgLocator locator{sections};
     // The differences from the previous version.
     bool changes_daemon = false;
     std::map<std::string, map::PlacementFilter, std::less<>> filters;  // By device class.

@@ -65,6 +65,7 @@ std::optional<std::string> find_input_key(const Failure& failure, const RecordRe
 void ScopeFailures::add_failure(const Failure& failure) {
   ++count_;
   latest_time_s_ = failure.time_s;
+  has_failure_without_record_ |= failure.record_count == 0;
   if (failure.record_count == 0) return;
   // Several processes may fail on one input at once, so only its first two failures count.
   const int count = ++counts_[failure.input_hash];

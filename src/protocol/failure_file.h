@@ -43,6 +43,7 @@ class ScopeFailures {
 
   size_t get_count() const { return count_; }
   bool has_recent_failure() const;
+  bool has_failure_without_record() const { return has_failure_without_record_; }
   bool is_quarantined(uint64_t input_hash) const;
   // One failure of each input that has two.
   const std::vector<Failure>& get_quarantined() const { return quarantined_; }
@@ -51,6 +52,7 @@ class ScopeFailures {
 
  private:
   size_t count_ = 0;
+  bool has_failure_without_record_ = false;
   int64_t latest_time_s_ = 0;
   std::map<uint64_t, int> counts_;  // By input hash.
   std::vector<Failure> quarantined_;

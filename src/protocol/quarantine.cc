@@ -332,7 +332,7 @@ Status check_placement_inputs(const RecordReader& records) {
   };
   if (!quarantine->suspended_kind.empty()) return make_error("one kind of record for up to a minute");
   for (const Failure& failure : quarantine->get_role_failures().get_quarantined()) {
-    for (const std::string_view prefix : {"t/daemon/", "t/alive/", "p/"}) {
+    for (const std::string_view prefix : {"t/", "p/"}) {
       if (const auto key = find_failed_key(failure, records, prefix)) return make_error(fmt::format("{:?}", *key));
     }
   }
@@ -344,6 +344,10 @@ void run_indexing(const std::function<void()>& process, milliseconds cpu_limit,
   if (quarantine == nullptr) return process();
   run_step({.scope = quarantine->role, .cpu_limit = cpu_limit, .on_failure = on_failure ? &on_failure : nullptr},
            process);
+}
+
+bool has_failure_without_record() {
+  return quarantine != nullptr && quarantine->get_role_failures().has_failure_without_record();
 }
 
 bool try_encode_writes(QuarantineScope scope, const Writes& writes, const std::function<void()>& encode,

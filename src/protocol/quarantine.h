@@ -57,8 +57,8 @@ void record_exception();
 // Whether this process refuses to decode the record with `value`.
 bool is_quarantined(std::string_view value);
 
-// Returns `unavailable` while this process refuses to decode a daemon, a pool or another input of placement in
-// `records`. An answer that is derived from all of those, such as that of a barrier, would silently omit it.
+// Returns `unavailable` while this process refuses to decode a record of the sections topology and pools in
+// `records`. An answer that is derived from all daemons or pools, such as that of a barrier, would silently omit it.
 Status check_placement_inputs(const RecordReader& records);
 
 // Runs `process`, which indexes a map. An index without a record would give wrong placements, so decoding a quarantined
@@ -67,6 +67,10 @@ Status check_placement_inputs(const RecordReader& records);
 // `on_failure` runs in a signal handler, before the process ends and after 1 s of CPU time without progress.
 void run_indexing(const std::function<void()>& process, std::chrono::milliseconds cpu_limit,
                   const std::function<void()>& on_failure = {});
+
+// Whether run_indexing() has ended an earlier process outside of any record, so that no quarantine prevents a
+// repetition.
+bool has_failure_without_record();
 
 // Calls `encode` with `writes` and returns true, unless they are quarantined or contain a record that is. After a
 // recent failure in `scope`, `encode_alone` first gets each write by itself, so that the next failure names one record.

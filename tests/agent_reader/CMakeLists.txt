@@ -5,3 +5,4 @@ target_link_libraries(agent-reader PRIVATE clustermap::client nlohmann_json::nlo
 add_executable(agent-reader-faults reader.cc)
 target_link_libraries(agent-reader-faults PRIVATE clustermap_client clustermapd_native_bugs nlohmann_json::nlohmann_json
                                                   Threads::Threads)
+add_dependencies(agent-reader-faults clustermap-trial-faults)

@@ -1,8 +1,10 @@
 #include <csignal>
 
 #include "../agent_command.h"
+#include "client/trial/trial_helper.h"
 
 int main(int argument_count, char** arguments) try {
+  if (clustermap::client::is_trial_helper(arguments[0])) return clustermap::client::run_trial_helper();
   // Failed writes are reported as errors.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

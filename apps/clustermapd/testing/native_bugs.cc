@@ -2,7 +2,8 @@
 // With "unchecked.SITE.KIND", the workers' check of the writes misses that bug, so the record is committed.
 // SITE is the name of a QuarantineScope, or one of these: "index", for a record that is indexed; "admission", for the
 // name of a client whose key is compared; "replacement", for the host of a daemon whose record is replaced or deleted
-// in the indexes; "placement", for the name of a pool followed by the host of the first daemon of a PG.
+// in the indexes; "placement", for the name of a pool followed by the host of the first daemon of a PG;
+// "topology", for the name of a pool while the topology index is written, which is outside of any record.
 #include <cstdlib>
 #include <stdexcept>
 
@@ -101,6 +102,18 @@ UpdateDaemon wrap_update_daemon asm("__wrap_" UPDATE_DAEMON_SYMBOL);
 void wrap_update_daemon(client::TopologyIndexEditor* editor, const fb::Daemon* previous, const fb::Daemon* current) {
   if (previous != nullptr) run_requested_bug("replacement", map::to_view(previous->host()), "");
   call_update_daemon(editor, previous, current);
+}
+
+using WriteIndex = void(client::TopologyIndexEditor*, RecordSet&, client::BucketLayout);
+WriteIndex call_write_index asm("__real_" WRITE_INDEX_SYMBOL);
+WriteIndex wrap_write_index asm("__wrap_" WRITE_INDEX_SYMBOL);
+
+void wrap_write_index(client::TopologyIndexEditor* editor, RecordSet& output, client::BucketLayout layout) {
+  output.scan_records(map::kPoolPrefix, {}, [](std::string_view, std::string_view value) {
+    run_requested_bug("topology", {}, value);
+    return true;
+  });
+  call_write_index(editor, output, layout);
 }
 
 }  // namespace clustermap

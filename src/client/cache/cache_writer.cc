@@ -70,11 +70,6 @@ void CacheWriter::store_revocations(const pb::Revocations& revocations) {
   wait_for_writes();
 }
 
-void CacheWriter::store_first_index_mark(bool is_set) {
-  queue_write([&] { batch_.has_first_index_mark = is_set; });
-  wait_for_writes();
-}
-
 bool CacheWriter::try_raise_mark(EpochNumber epoch, bool is_stale) {
   // After a crash, a cached map below the mark is withheld.
   wait_for_writes();
@@ -149,7 +144,6 @@ void CacheWriter::write_current_batch() {
   const Batch& batch = *current_batch_;
   if (batch.revocations) cache_.store_revocations(*batch.revocations);
   if (batch.permitted_sections) cache_.store_permitted_sections(*batch.permitted_sections);
-  if (batch.has_first_index_mark) cache_.store_first_index_mark(*batch.has_first_index_mark);
   cache_.store_batch(batch.epochs);
   current_batch_.reset();
 }

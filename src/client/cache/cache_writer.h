@@ -23,7 +23,6 @@ class CacheWriter {
   void store_epoch(VerifiedEpochPtr epoch);
   void store_permitted_sections(SectionMask sections);
   void store_revocations(const pb::Revocations& revocations);
-  void store_first_index_mark(bool is_set);
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
 
@@ -37,7 +36,6 @@ class CacheWriter {
     EpochBatch epochs;
     std::optional<SectionMask> permitted_sections;
     std::optional<pb::Revocations> revocations;
-    std::optional<bool> has_first_index_mark;
   };
 
   void queue_write(const std::function<void()>& update_batch);

@@ -9,7 +9,6 @@
 #include <fstream>
 
 #include "client/cache/cache_files.h"
-#include "client/index/code_hash.h"
 #include "os/fork_blocker.h"
 #include "protocol/framing.h"
 
@@ -20,10 +19,7 @@ using Path = std::filesystem::path;
 
 constexpr std::string_view kPartialSnapshotPrefix = "snapshot.";
 constexpr std::string_view kIndexingMarkName = "indexing";
-constexpr std::string_view kFailedTrialMarkName = "failed-trial";
-constexpr std::string_view kFirstIndexMarkName = "indexing-newest";
 constexpr std::string_view kPermittedSectionsName = "permitted-sections";
-constexpr std::string_view kIndexedEpochName = "indexed";
 constexpr std::string_view kRevocationsName = "revocations";
 // If the disk falls further behind, a snapshot replaces the pending deltas.
 constexpr size_t kMaxBatchBytes = 16 << 20;
@@ -48,9 +44,6 @@ size_t write_snapshot(const Path& path, const VerifiedEpoch& epoch, const std::s
   for (const Path& obsolete_path : obsolete_paths) std::filesystem::remove(obsolete_path);
   return byte_count;
 }
-
-// A directory needs no data block and no descriptor. If the disk refuses it, the map is indexed all the same.
-bool try_create_mark(const Path& path) { return mkdir(path.c_str(), 0700) == 0 || errno != EEXIST; }
 
 // Returns an empty string if `path` is unreadable.
 std::string read_optional_file(const Path& path) try { return os::read_file(path); } catch (const std::system_error&) {
@@ -152,44 +145,17 @@ void MapCache::write_small_files() {
   small_file_retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
 }
 
-bool MapCache::try_mark_indexing() const { return try_create_mark(indexing_mark_path_); }
-
-bool MapCache::try_mark_failed_trial() const { return try_create_mark(indexing_mark_path_ / kFailedTrialMarkName); }
-
-void MapCache::clear_failed_trial_mark() const { rmdir((indexing_mark_path_ / kFailedTrialMarkName).c_str()); }
-
-bool MapCache::has_indexing_mark() const {
-  std::error_code error;
-  return std::filesystem::exists(indexing_mark_path_, error);
-}
+// A directory needs no data block and no descriptor. If the disk refuses it, the map is indexed all the same.
+bool MapCache::try_mark_indexing() const { return mkdir(indexing_mark_path_.c_str(), 0700) == 0 || errno != EEXIST; }
 
 std::string MapCache::describe_indexing_mark() const {
   return fmt::format("the cached map is not used, because a process ended while indexing it; remove {} to try again",
                      indexing_mark_path_.string());
 }
 
-bool MapCache::was_indexed(std::string_view hash) const {
-  return read_optional_file(directory_ / kIndexedEpochName) == get_code_hash().append(hash);
-}
-
-// Losing the file is harmless, so it is not synced.
-void MapCache::record_indexed_epoch(std::string_view hash) const try {
-  os::File(directory_ / kIndexedEpochName, O_WRONLY | O_CREAT | O_TRUNC, 0600).write_all(get_code_hash().append(hash));
-} catch (const std::system_error&) {
-  return;
-}
-
 void MapCache::clear_indexing_mark() const {
-  clear_failed_trial_mark();
-  std::error_code error;
-  std::filesystem::remove(indexing_mark_path_, error);
-}
-
-bool MapCache::has_first_index_mark() const { return access((directory_ / kFirstIndexMarkName).c_str(), F_OK) == 0; }
-
-void MapCache::store_first_index_mark(bool is_set) const {
-  const Path path = directory_ / kFirstIndexMarkName;
-  is_set ? mkdir(path.c_str(), 0700) : rmdir(path.c_str());
+  rmdir((indexing_mark_path_ / "failed-trial").c_str());  // Of release 0.5.
+  rmdir(indexing_mark_path_.c_str());
 }
 
 void MapCache::store_epoch(const VerifiedEpoch& epoch) {

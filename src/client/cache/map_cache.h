@@ -44,22 +44,10 @@ class MapCache {
   // For a client without the topology section. By default, none.
   pb::Revocations read_revocations() const;
   void store_revocations(const pb::Revocations& revocations);
-  // A process marks the loaded epoch before it indexes it, and clears the mark once it has indexed any epoch. Returns
-  // false if an earlier process has not cleared it, so that a map which ends each process is not indexed at each start.
-  // These seven are thread-safe, and the first is async-signal-safe.
+  // A library that can run no trial marks the loaded epoch while it indexes it. Returns false if an earlier process has
+  // not cleared the mark, so that a map which ends each process is not indexed at each start. Both are thread-safe.
   bool try_mark_indexing() const;
-  bool has_indexing_mark() const;
   void clear_indexing_mark() const;
-  // A further mark within that one: a trial of the map has failed, or fork() has ended the process. Returns false if it
-  // is already set.
-  bool try_mark_failed_trial() const;
-  void clear_failed_trial_mark() const;
-  // Whether this code has already indexed the epoch with `hash` at a start, so that it needs no mark.
-  bool was_indexed(std::string_view hash) const;
-  void record_indexed_epoch(std::string_view hash) const;
-  // See FirstIndexGuard.
-  bool has_first_index_mark() const;
-  void store_first_index_mark(bool is_set) const;
   // Appends the delta of `epoch`, which must follow the last loaded or stored epoch. Starts a snapshot on another
   // thread if `epoch` has no delta, or the deltas have outgrown the last snapshot.
   void store_epoch(const VerifiedEpoch& epoch);

@@ -2,9 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <csignal>
-
-#include "client/index/crash_guard.h"
 #include "protocol/quarantine.h"
 
 namespace clustermap::client {
@@ -21,71 +18,19 @@ VerifiedEpochPtr remove_delta(const VerifiedEpochPtr& epoch) {
   return epoch->delta ? std::make_shared<const VerifiedEpoch>(epoch->state) : epoch;
 }
 
-// Delays the signals that ask for an exit, unless another thread takes them.
-class DeferredTermination {
- public:
-  DeferredTermination() {
-    sigset_t signals;
-    sigemptyset(&signals);
-    for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
-    pthread_sigmask(SIG_BLOCK, &signals, &previous_signals_);
-  }
-  DeferredTermination(const DeferredTermination&) = delete;
-  ~DeferredTermination() { pthread_sigmask(SIG_SETMASK, &previous_signals_, nullptr); }
-
- private:
-  sigset_t previous_signals_{};
-};
-
-// Tells whether the process that left the indexing mark was killed, or has crashed on `epoch`.
-bool try_index_in_child(const VerifiedEpochPtr& epoch, const MapCache& cache) {
-  // A seccomp filter may answer fork() by ending the process.
-  if (!cache.try_mark_failed_trial()) return false;
-  const auto index_epoch = [&] {
-    cache.clear_failed_trial_mark();
-    advance_map({}, epoch);
-  };
-  const Status status = run_trial(index_epoch, /*passes_without_fork=*/false);
-  if (!status && status.error().code == ErrorCode::kIndexFailed) {
-    cache.try_mark_failed_trial();
-  } else {
-    cache.clear_failed_trial_mark();
-  }
-  return static_cast<bool>(status);
-}
-
 }  // namespace
 
-EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure, FirstIndexGuard* guard)
+EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure, int trial_program)
     : state_(map.get_epoch() > 0 ? State::kFollowing : State::kSkipping),
       on_failure_(std::move(on_failure)),
-      guard_(guard),
+      trials_(trial_program),
       map_(std::move(map)) {}
 
 bool EpochIndexer::try_index_cached_epoch(VerifiedEpochPtr epoch, const MapCache& cache, feed::TimePoint now) {
   newest_epoch_ = std::move(epoch);
-  const std::string hash = newest_epoch_->state.hash;
-  if (cache.was_indexed(hash)) return try_index_epoch(newest_epoch_, now);
-  if (cache.has_indexing_mark() && (on_failure_ || !try_index_in_child(newest_epoch_, cache))) {
-    marked_cache_ = &cache;
-    return false;
-  }
-  // A library has no signal handlers, so it cannot tell its own crash from another exit, and sets the mark beforehand.
-  const DeferredTermination deferred_termination;
-  const std::function<void()> on_failure = on_failure_;
-  if (on_failure) {
-    on_failure_ = [&] {
-      cache.try_mark_indexing();
-      on_failure();
-    };
-  } else {
-    cache.try_mark_indexing();
-  }
-  const bool is_indexed = try_index_epoch(newest_epoch_, now);
-  on_failure_ = on_failure;
-  if (is_indexed) cache.record_indexed_epoch(hash);
-  // An exception has ended no process.
-  cache.clear_indexing_mark();
+  // An agent records its own failures, and needs no mark.
+  const bool is_indexed = try_index_epoch(newest_epoch_, now, on_failure_ ? nullptr : &cache);
+  if (marked_cache_ == nullptr) cache.clear_indexing_mark();
   return is_indexed;
 }
 
@@ -100,7 +45,7 @@ void EpochIndexer::add_epoch(VerifiedEpochPtr epoch) {
 bool EpochIndexer::try_advance(bool has_caught_up, feed::TimePoint now) {
   if (state_ != State::kFollowing && !has_caught_up) return false;
   if (state_ == State::kFailed && now < retry_time_) return false;
-  const bool is_advanced = newest_epoch_ && try_index_epoch(newest_epoch_, now, guard_);
+  const bool is_advanced = newest_epoch_ && try_index_epoch(newest_epoch_, now);
   if (is_current()) state_ = State::kFollowing;
   return is_advanced;
 }
@@ -112,11 +57,14 @@ bool EpochIndexer::try_merge_buckets() {
   return true;
 }
 
-bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, FirstIndexGuard* guard) try {
+bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, const MapCache* cache) try {
   if (state_ != State::kFollowing) epoch = remove_delta(epoch);
-  const auto index_epoch = [&] { map_ = advance_map(map_, epoch, {}, bucket_layout_); };
-  guard != nullptr ? guard->run_indexing(epoch->state.epoch, index_epoch)
-                   : run_indexing(index_epoch, kCpuLimit, on_failure_);
+  const bool was_tried = trials_.run_trial(map_, *epoch);
+  if (!was_tried && cache != nullptr && !cache->try_mark_indexing()) {
+    marked_cache_ = cache;
+    return false;
+  }
+  run_indexing([&] { map_ = advance_map(map_, epoch, {}, bucket_layout_); }, kCpuLimit, on_failure_);
   if (!epoch->delta || map_.get_epoch() != indexed_epochs_.last + 1) indexed_epochs_.first = map_.get_epoch();
   indexed_epochs_.last = map_.get_epoch();
   epoch_ = std::move(epoch);

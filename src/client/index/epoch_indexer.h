@@ -2,8 +2,9 @@
 
 #include <vector>
 
-#include "client/index/first_index_guard.h"
+#include "client/cache/map_cache.h"
 #include "client/index/map_state.h"
+#include "client/trial/index_trials.h"
 #include "feed/freshness.h"
 
 namespace clustermap::client {
@@ -20,12 +21,12 @@ class EpochIndexer {
     kFailed,     // The newest epoch is tried again at intervals.
   };
 
-  // Starts in kSkipping if `map` has epoch 0. `on_failure` is that of run_indexing().
-  // A library passes `guard` instead, or neither.
-  explicit EpochIndexer(ClusterMap map, std::function<void()> on_failure = {}, FirstIndexGuard* guard = nullptr);
+  // Starts in kSkipping if `map` has epoch 0. `on_failure` is that of run_indexing(), and only an agent has one. With
+  // `trial_program`, unless that descriptor is negative, each epoch is first tried in a helper process.
+  explicit EpochIndexer(ClusterMap map, std::function<void()> on_failure = {}, int trial_program = -1);
 
-  // Starts from `epoch`, which is that of `cache`, and returns true if it is now get_map(). It is not indexed if that
-  // has ended an earlier process. `cache` must outlive this object.
+  // Starts from `epoch`, which is that of `cache`, and returns true if it is now get_map(). `cache` must outlive this
+  // object. A library that can run no trial does not index an epoch during which an earlier process has ended.
   bool try_index_cached_epoch(VerifiedEpochPtr epoch, const MapCache& cache, feed::TimePoint now);
   // Call try_advance() after it.
   void add_epoch(VerifiedEpochPtr epoch);
@@ -63,12 +64,12 @@ class EpochIndexer {
   }
 
  private:
-  bool try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, FirstIndexGuard* guard = nullptr);
+  bool try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, const MapCache* cache = nullptr);
 
   State state_;
   BucketLayout bucket_layout_ = BucketLayout::kSplit;
   std::function<void()> on_failure_;
-  FirstIndexGuard* guard_;
+  IndexTrials trials_;
   ClusterMap map_;
   EpochRange indexed_epochs_;
   VerifiedEpochPtr epoch_;

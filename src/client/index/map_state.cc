@@ -12,10 +12,16 @@ ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch
   const IndexInput input{epoch->state.records, epoch->state.sections, is_skipped, bucket_layout};
   RecordSet& output = state->contents.records;
   state->index_sources =
-      sources && is_successor(previous, map)
+      updates_indexes(previous, *epoch)
           ? update_indexes(output, input, *state->delta, {previous_records, previous_records, sources})
           : build_indexes(output, input);
   return map;
+}
+
+bool updates_indexes(const ClusterMap& previous, const VerifiedEpoch& epoch) {
+  const ClusterMap::State& state = previous.get_state();
+  return state.index_sources && epoch.delta && state.contents.epoch + 1 == epoch.state.epoch &&
+         state.contents.sections == epoch.state.sections;
 }
 
 ClusterMap merge_buckets(const ClusterMap& map) {

@@ -27,6 +27,9 @@ struct EpochRange {
 ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped = {},
                        BucketLayout bucket_layout = BucketLayout::kSplit);
 
+// Whether advance_map() reads only the delta of `epoch`, instead of building the indexes anew.
+bool updates_indexes(const ClusterMap& previous, const VerifiedEpoch& epoch);
+
 // Returns `map` with BucketLayout::kUnsplit. Decodes no record.
 ClusterMap merge_buckets(const ClusterMap& map);
 

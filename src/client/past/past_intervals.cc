@@ -27,13 +27,18 @@ PastIntervals::PastIntervals(const std::vector<PgId>& pgs, Epoch first_epoch, Ep
 
 PastMaps::Request PastIntervals::make_request(const std::shared_ptr<PastIntervals>& intervals) {
   std::set<std::string, std::less<>> pool_keys;
-  for (const Timeline& timeline : intervals->timelines_) pool_keys.insert(map::make_pool_key(timeline.id.pool_id));
+  std::vector<PgId> pgs;
+  for (const Timeline& timeline : intervals->timelines_) {
+    pool_keys.insert(map::make_pool_key(timeline.id.pool_id));
+    pgs.push_back(timeline.id);
+  }
   return {.epoch = intervals->last_epoch_,
           .visit_map = std::bind_front(&PastIntervals::add_map, intervals),
           // Other pools are not indexed, so one that this library fails on does not matter.
           .is_skipped = [pool_keys = std::move(pool_keys)](
                             std::string_view key,
                             std::string_view) { return key.starts_with(map::kPoolPrefix) && !pool_keys.contains(key); },
+          .placed_pgs = std::move(pgs),
           .first_visited_epoch = intervals->first_epoch_,
           .max_visits_per_page = static_cast<uint32_t>(1 + kMaxPlacementsPerPage / (1 + intervals->timelines_.size())),
           .sections = kPlacementSections};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/past/retained_maps.h"
+#include "client/trial/trial_request.h"
 #include "protocol/past_epoch.h"
 
 namespace clustermap::client {
@@ -105,7 +106,7 @@ void PastMaps::retry_requests() {
 }
 
 void PastMaps::restart_requests() {
-  if (guard_ != nullptr) guard_->cancel_trials();
+  if (trials_ != nullptr) trials_->cancel_trials();
   postponed_queries_.clear();
   for (auto next = reconstructions_.begin(); next != reconstructions_.end();) {
     const auto reconstruction = next++;
@@ -120,7 +121,11 @@ void PastMaps::restart_requests() {
 }
 
 void PastMaps::index_epochs(Position reconstruction, EpochRange safe_epochs) {
-  const auto on_result = [this, reconstruction](Status status) {
+  const bool is_indexing_safe = reconstruction->are_unindexed_epochs_in(safe_epochs);
+  const auto on_result = [this, reconstruction, is_indexing_safe](Status status) {
+    // The application's own lookups place PGs in these epochs too, so a daemon that lacks resources peers without a
+    // trial.
+    if (is_indexing_safe && !status && status.error().code == ErrorCode::kUnavailable) status = {};
     if (!status) {
       status = Error{status.error().code, fmt::format("cannot index epoch {} or a later one: {}",
                                                       reconstruction->get_next_epoch(), status.error().message)};
@@ -128,11 +133,11 @@ void PastMaps::index_epochs(Position reconstruction, EpochRange safe_epochs) {
     while (status && reconstruction->has_unindexed_epochs()) status = reconstruction->index_next_epoch();
     continue_request(reconstruction, status);
   };
-  if (guard_ == nullptr || reconstruction->are_unindexed_epochs_in(safe_epochs)) return on_result({});
-  const auto run_step = [reconstruction] {
-    return reconstruction->index_next_epoch() && reconstruction->has_unindexed_epochs();
-  };
-  guard_->add_trial({.run_step = run_step, .deadline = reconstruction->get_request().deadline, .on_result = on_result});
+  const Request& request = reconstruction->get_request();
+  if (trials_ == nullptr || (is_indexing_safe && request.placed_pgs.empty())) return on_result({});
+  trials_->add_trial({.make_request = [reconstruction] { return reconstruction->make_trial_request(); },
+                      .deadline = request.deadline,
+                      .on_result = on_result});
 }
 
 void PastMaps::continue_request(Position reconstruction, const Status& status) {
@@ -222,21 +227,30 @@ void PastMaps::Reconstruction::add_epoch(VerifiedEpochPtr epoch) {
   if (state_.epoch == next_epoch_ + unindexed_epochs_.size()) unindexed_epochs_.push_back(std::move(epoch));
 }
 
+bool PastMaps::Reconstruction::is_skipped(std::string_view key, std::string_view value) const {
+  return quarantined_.contains(key, value) || (request_.is_skipped && request_.is_skipped(key, value));
+}
+
+pb::TrialRequest PastMaps::Reconstruction::make_trial_request() const {
+  TrialRequestBuilder builder(request_.placed_pgs, std::bind_front(&Reconstruction::is_skipped, this));
+  builder.add_first_epoch(needs_rebuild_ ? ClusterMap() : map_, *unindexed_epochs_.front());
+  for (size_t index = 1; index < unindexed_epochs_.size(); ++index) builder.add_next_epoch(*unindexed_epochs_[index]);
+  return builder.take_request();
+}
+
 Status PastMaps::Reconstruction::index_next_epoch() try {
   const VerifiedEpochPtr epoch = std::move(unindexed_epochs_.front());
   unindexed_epochs_.pop_front();
   const std::vector<std::string> keys = quarantined_.list_keys(epoch->state.records);
-  RecordFilter is_skipped = request_.is_skipped;
+  RecordFilter filter = request_.is_skipped;
   if (!keys.empty() && !request_.visit_map) {
     return Error{ErrorCode::kIndexFailed,
                  fmt::format("epoch {} has the quarantined record {:?}, and was withheld", next_epoch_, keys[0])};
   }
   if (!quarantined_.is_empty() && request_.visit_map) {
-    is_skipped = [this](std::string_view key, std::string_view value) {
-      return quarantined_.contains(key, value) || (request_.is_skipped && request_.is_skipped(key, value));
-    };
+    filter = std::bind_front(&Reconstruction::is_skipped, this);
   }
-  set_map(advance_map(std::exchange(needs_rebuild_, false) ? ClusterMap() : map_, epoch, is_skipped), keys);
+  set_map(advance_map(std::exchange(needs_rebuild_, false) ? ClusterMap() : map_, epoch, filter), keys);
   return {};
 } catch (const std::bad_alloc&) {
   return make_memory_error();

@@ -5,8 +5,9 @@
 #include <functional>
 #include <list>
 
-#include "client/index/crash_guard.h"
 #include "client/past/map_rewinder.h"
+#include "client/trial/trial_queue.h"
+#include "clustermap/pg_history.h"
 #include "protocol/past_epoch.h"
 
 namespace clustermap::client {
@@ -28,6 +29,7 @@ class PastMaps {
     // records with `quarantined_keys`, and those for which `is_skipped` holds.
     std::function<void(const ClusterMap&, const std::vector<std::string>& quarantined_keys)> visit_map{};
     RecordFilter is_skipped{};
+    std::vector<PgId> placed_pgs{};  // Those whose intervals `visit_map` computes.
     EpochNumber first_visited_epoch = 0;
     uint32_t max_visits_per_page = UINT32_MAX;  // Bounds the time for which a page occupies the event loop.
     SectionMask sections = kPublishedSections;  // The maps may be incomplete or outdated in the others.
@@ -35,9 +37,9 @@ class PastMaps {
   using QuerySender = std::function<void(const pb::HistoryQuery&)>;
 
   // A call of `send_query` must lead to a later call of handle_page(). One page may answer several equal queries.
-  // Unless `guard` is null, it tries each step that indexes or visits maps first.
-  explicit PastMaps(QuerySender send_query, CrashGuard* guard = nullptr)
-      : send_query_(std::move(send_query)), guard_(guard) {}
+  // Unless `trials` is null, a helper process first indexes each map, and places `placed_pgs` in it.
+  explicit PastMaps(QuerySender send_query, TrialQueue* trials = nullptr)
+      : send_query_(std::move(send_query)), trials_(trials) {}
 
   // The delay between a page that postpones a request and retry_requests().
   static constexpr std::chrono::milliseconds kRetryDelay{100};
@@ -46,7 +48,7 @@ class PastMaps {
   void record_map(const ClusterMap& map);
   // After an exception, `request` has not been added.
   void add_request(Request request);
-  // This code has already indexed `safe_epochs`, so they need no trial, whose cost grows with the application's memory.
+  // This code has already indexed `safe_epochs`, so only a placement in them needs a trial.
   // `page` has at most `permitted_sections`. A request that needs more restarts from `newest_map`, once that has no
   // more either.
   void handle_page(const pb::HistoryPage& page, EpochRange safe_epochs = {},
@@ -54,7 +56,7 @@ class PastMaps {
   // A request is postponed, until shortly before its deadline, while its relay lags or has no upstream.
   bool has_postponed_requests() const { return !postponed_queries_.empty(); }
   void retry_requests();
-  // Call this after an exception from a member function or from the guard, before the next page. It cancels the guard's
+  // Call this after an exception from a member function or from the trials, before the next page. It cancels the
   // trials, and starts each request again at the first epoch that it has not visited.
   void restart_requests();
 
@@ -76,10 +78,13 @@ class PastMaps {
     bool are_unindexed_epochs_in(EpochRange range) const {
       return range.first <= next_epoch_ && state_.epoch <= range.last;
     }
+    // What the calls of index_next_epoch() will do.
+    pb::TrialRequest make_trial_request() const;
     Status index_next_epoch();
 
    private:
     Status handle_rewind_page(const pb::HistoryPage& page);
+    bool is_skipped(std::string_view key, std::string_view value) const;
     Status apply_deltas(const pb::HistoryPage& page);
     pb::HistoryQuery select_epochs() const;
     void add_epoch(VerifiedEpochPtr epoch);
@@ -106,7 +111,7 @@ class PastMaps {
   void continue_request(Position reconstruction, const Status& status);
 
   QuerySender send_query_;
-  CrashGuard* guard_;
+  TrialQueue* trials_;
   std::deque<ClusterMap> checkpoints_;  // The first is epoch 0 and the last is the newest map.
   std::list<Reconstruction> reconstructions_;
   HistoryQuerySet postponed_queries_;

@@ -71,7 +71,7 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
       fork_count_(start_counting_forks()),
       cache_(open_cache(options_.cache_directory, config.cluster_id)),
       source_(options_.sections),
-      past_maps_(std::bind_front(&Subscription::request_history, this), &crash_guard_) {
+      past_maps_(std::bind_front(&Subscription::request_history, this), &trials_) {
   past_maps_.record_map(get_map());
   if (options_.allows_direct_connection) net::initialize_tls();
   if (cache_) revocations_ = cache_->get_cache().read_revocations();
@@ -361,9 +361,7 @@ Error Subscription::make_agent_failure() const {
 
 void Subscription::handle_history_page(const pb::HistoryPage& page) {
   unanswered_queries_.erase(page.query());
-  EpochRange safe_epochs = direct_ ? direct_->get_indexed_epochs() : attachment_->get_indexed_epochs();
-  // An agent computes no placement, so an epoch that precedes this process may still have ended its predecessor.
-  safe_epochs.first = std::max(safe_epochs.first, first_attached_epoch_);
+  const EpochRange safe_epochs = direct_ ? direct_->get_indexed_epochs() : attachment_->get_indexed_epochs();
   const bool is_retry_scheduled = past_maps_.has_postponed_requests();
   const ClusterMap map = get_map();
   past_maps_.handle_page(page, safe_epochs, direct_ ? direct_->get_sections() : map.get_state().contents.sections, map);
@@ -383,7 +381,7 @@ void Subscription::connect_directly(SectionMask sections) {
   set_state(SourceState::kAwaitingFallback);
   if (cache_) cache_->store_permitted_sections(options_.sections == kPublishedSections ? sections : kUnknownSections);
   direct_ = std::make_unique<DirectConnection>(static_cast<DirectConnection::Owner&>(*this), poller_, config_, options_,
-                                               sections, get_map(), cache_.get(), index_guard_.get());
+                                               sections, get_map(), cache_.get(), trial_program_.get());
   set_state(SourceState::kDirect);
   if (direct_->get_map().get_epoch() > get_map().get_epoch()) past_maps_.record_map(direct_->get_map());
   for (const pb::HistoryQuery& query : unanswered_queries_) direct_->get_session().request_history(query);
@@ -464,7 +462,6 @@ void Subscription::publish_state() {
 void Subscription::attach_reader() {
   clock_offset_ = attachment_->get_clock_offset();
   source_.attach_reader(*reader_, clock_offset_);
-  if (first_attached_epoch_ == 0) first_attached_epoch_ = reader_->get_epoch();
 }
 
 void Subscription::announce_map(const ClusterMap& map) {

@@ -149,15 +149,14 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   std::function<void()> on_change_ = [] {};
   net::Poller poller_;
   std::unique_ptr<CacheWriter> cache_;
-  std::unique_ptr<FirstIndexGuard> index_guard_ = cache_ ? std::make_unique<FirstIndexGuard>(*cache_) : nullptr;
   // An empty cache may have replaced an earlier one, so it proves nothing.
   bool is_mark_reliable_ =
       cache_ && cache_->get_cache().get_mark().kind == Mark::Kind::kExact && cache_->get_cache().get_mark().epoch > 0;
+  const UniqueDescriptor trial_program_ = options_.allows_direct_connection ? open_trial_program() : UniqueDescriptor();
   MapSource source_;
   SourceState state_ = SourceState::kAttaching;
   EpochNumber announced_epoch_ = 0;
-  EpochNumber first_attached_epoch_ = 0;
-  CrashGuard crash_guard_{poller_};
+  TrialQueue trials_{poller_, trial_program_.get()};
   PastMaps past_maps_;
   HistoryQuerySet unanswered_queries_;
   net::Poller::Timer history_timer_{poller_};

@@ -6,13 +6,13 @@ namespace clustermap::client {
 
 DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const ClientConfig& config,
                                    const SubscriptionOptions& options, SectionMask sections, const ClusterMap& held_map,
-                                   CacheWriter* cache, FirstIndexGuard* index_guard)
+                                   CacheWriter* cache, int trial_program)
     : owner_(owner),
       cache_(cache),
       sections_(sections),
       requests_all_sections_(options.sections == kPublishedSections),
       daemon_id_(options.daemon_id),
-      indexer_(held_map, {}, index_guard),
+      indexer_(held_map, {}, trial_program),
       group_(config, sections, {.fixed_relays = options.fixed_relays}),
       session_(group_,
                {.daemon_id = options.daemon_id,

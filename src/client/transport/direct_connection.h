@@ -33,9 +33,10 @@ class DirectConnection final : private SessionListener {
     virtual bool check_idleness() = 0;
   };
 
-  // Resumes from `held_map`, or from `cache` if that map has epoch 0. `cache` and `index_guard` may be null.
+  // Resumes from `held_map`, or from `cache` if that map has epoch 0. `cache` may be null. `trial_program` is
+  // that of EpochIndexer.
   DirectConnection(Owner& owner, net::Poller& poller, const ClientConfig& config, const SubscriptionOptions& options,
-                   SectionMask sections, const ClusterMap& held_map, CacheWriter* cache, FirstIndexGuard* index_guard);
+                   SectionMask sections, const ClusterMap& held_map, CacheWriter* cache, int trial_program);
 
   Session& get_session() { return session_; }
   SectionMask get_sections() const { return sections_; }

@@ -55,12 +55,7 @@ def test_fork_waits_for_the_exit_of_a_thread(cluster, open_client, key_file, fir
     check_promise(status == 0, "the child has inherited a held lock")
 
 
-@pytest.mark.parametrize("was_interrupted", [False, True])
-def test_start_after_an_interrupted_one_tolerates_a_fork_handler(
-    cluster, open_client, key_file, tmp_path, was_interrupted
-):
-    if was_interrupted:
-        (tmp_path / cluster.cluster_id / "indexing-newest").mkdir(parents=True)
+def test_trial_runs_no_fork_handler(cluster, open_client, key_file, tmp_path):
     command = [BINARY_DIRECTORY / "fork-handler-client", cluster.client_config_file, key_file, tmp_path]
     assert subprocess.run(command, timeout=90).returncode == 0
 

@@ -69,7 +69,7 @@ def is_direct(reader):
     return status["is_connected"] and not status["uses_agent"]
 
 
-def test_mark_of_an_interrupted_start_is_reported_or_ignored(host, open_driver, tmp_path):
+def test_mark_of_an_interrupted_start_is_reported_without_a_helper(host, open_driver, tmp_path, monkeypatch):
     options = {"agent_socket": "", "cache_directory": tmp_path / "cache"}
     driver = open_driver(**options)
     epoch = driver.call_method("wait_for_epoch", epoch=advance_epoch(host.cluster))["epoch"]
@@ -77,14 +77,12 @@ def test_mark_of_an_interrupted_start_is_reported_or_ignored(host, open_driver, 
     host.cluster.kill_nodes()
     mark = options["cache_directory"] / host.cluster.cluster_id / "indexing"
 
-    (mark / "failed-trial").mkdir(parents=True)
+    monkeypatch.setenv("CLUSTERMAP_TRIAL_PROGRAM", "")
+    mark.mkdir()
     driver = open_driver(**options)
     assert str(mark) in driver.call_method("get_status")["cache_error"]
     driver.expect_clean_exit()
     shutil.rmtree(mark)
-    open_driver(**options).expect_clean_exit()
-    # This code has now indexed the epoch, so no exit at a later start can be due to it.
-    mark.mkdir()
     assert open_driver(**options).call_method("get_map")["epoch"] >= epoch
 
 

@@ -1,6 +1,7 @@
 """A record that the members' canaries pass, and that an agent or a library of another release fails on."""
 
 import itertools
+import os
 import resource
 import shutil
 import signal
@@ -12,7 +13,6 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.pools import create_pool, delete_pool, get_pool_id
 from harness.subscribers import create_daemon
 
@@ -46,37 +46,69 @@ def count_page_faults_of_children(reader):
     return int(Path(f"/proc/{reader.process.pid}/stat").read_text().split()[10])
 
 
+def list_helper_ids(process):
+    files = Path(f"/proc/{process.pid}/task").glob("*/children")
+    return [int(process_id) for file in files for process_id in file.read_text().split()]
+
+
 def expect_crash(start_reader):
     with pytest.raises((AssertionError, BrokenPipeError), match="status -6|Broken pipe"):
         assert start_reader().process.wait(60) != -signal.SIGABRT, "status -6"
 
 
-def test_a_restarted_library_skips_the_epochs_that_ended_it(cluster, host, tmp_path):
+@pytest.mark.parametrize("kind", ["abort", "stray_write", "deep_recursion"])
+def test_the_newest_map_ends_neither_a_running_nor_a_restarted_application(cluster, host, tmp_path, kind):
     host.agent.stop()
+    poison = f"inject.index.{kind}"
     options = {"client_name": "vm", "cache_directory": tmp_path}
-    first_epoch = create_pool(cluster, "data")
-    reader = start_direct_reader(host, **options)
-    reader.wait_for_epoch(first_epoch)
-    wait_until(lambda: (tmp_path / cluster.cluster_id / "snapshot").exists(), "the cache's snapshot")
-    create_pool(cluster, "inject.index.abort")
-    assert reader.process.wait(60) == -signal.SIGABRT
-    expect_crash(lambda: start_direct_reader(host, **options))
+    first_epoch = create_pool(cluster, f"data-{kind}")
+    with start_direct_reader(host, **options) as reader:
+        reader.wait_for_epoch(first_epoch)
+        wait_until(lambda: (tmp_path / cluster.cluster_id / "snapshot").exists(), "the cache's snapshot")
+        create_pool(cluster, poison)
+        reader.wait_for_status(error="index_failed", is_stale=True)
+        assert reader.get_epoch() == first_epoch
+    readers = [start_direct_reader(host, **options), start_direct_reader(host, client_name="vm")]
+    for reader in readers:
+        reader.wait_for_status(error="index_failed", is_stale=True)
+    assert [reader.get_epoch() for reader in readers] == [first_epoch, 0]
 
-    epoch = delete_pool(cluster, "inject.index.abort")
-    reader = start_direct_reader(host, **options)
-    reader.wait_for_epoch(epoch)
-    pg_range = {"pool_id": get_pool_id(cluster, "data"), "first_epoch": first_epoch, "last_epoch": epoch}
-    assert wait_until(lambda: reader.call_method("fetch_past_intervals", **pg_range), "intervals") == [first_epoch]
+    epoch = delete_pool(cluster, poison)
+    pg_range = {"pool_id": get_pool_id(cluster, f"data-{kind}"), "first_epoch": first_epoch, "last_epoch": epoch}
+    for reader in readers:
+        reader.wait_for_epoch(epoch)
+        reader.wait_for_status(error="ok", is_stale=False)
+        assert fetch_result(reader, "fetch_past_intervals", **pg_range) == [first_epoch]
 
 
-def test_a_cached_map_ends_a_library_only_once(cluster, host, tmp_path):
+def test_a_library_takes_the_whole_map_if_only_its_delta_fails_and_replaces_a_killed_helper(cluster, host):
+    host.agent.stop()
+    reader = start_direct_reader(host, client_name="vm")
+    create_daemon(cluster, 8, host="inject.replacement.abort")
+    reader.wait_for_epoch(create_pool(cluster, "before-the-kill"))
+    (helper_id,) = list_helper_ids(reader.process)
+    os.kill(helper_id, signal.SIGKILL)
+    wait_until(lambda: "Z (zombie)" in Path(f"/proc/{helper_id}/status").read_text(), "the helper's exit")
+    reader.wait_for_epoch(cluster.apply_command({"type": "daemon.remove", "id": 8, "force": True})["epoch"])
+    reader.wait_for_status(error="ok", is_stale=False)
+
+
+@pytest.mark.parametrize("has_helper", [True, False])
+def test_a_cached_map_ends_an_application_only_without_a_helper_and_once(
+    cluster, host, tmp_path, monkeypatch, has_helper
+):
     host.agent.stop()
     options = {"client_name": "vm", "cache_directory": tmp_path}
     epoch = create_pool(cluster, "inject.index.abort")
     with start_direct_reader(host, program="agent-reader", **options) as reader:
         reader.wait_for_epoch(epoch)
         wait_until(lambda: (tmp_path / cluster.cluster_id / "snapshot").exists(), "the cache's snapshot")
-    expect_crash(lambda: start_direct_reader(host, **options))
+    if has_helper:
+        with start_direct_reader(host, **options) as reader:
+            reader.wait_for_status(error="index_failed", is_stale=True)
+    else:
+        monkeypatch.setenv("CLUSTERMAP_TRIAL_PROGRAM", "")
+        expect_crash(lambda: start_direct_reader(host, **options))
     epoch = delete_pool(cluster, "inject.index.abort")
     start_direct_reader(host, **options).wait_for_epoch(epoch)
 
@@ -148,58 +180,63 @@ def test_readers_of_an_agent_without_memory_connect_directly(cluster, exits):
             reader.wait_until_attached().wait_for_epoch(epoch)
 
 
+@pytest.mark.parametrize("repair", ["deletion", "replacement"])
 @pytest.mark.parametrize("kind", ["throw", "abort"])
-def test_readers_leave_an_agent_without_memory_after_the_repair_of_its_record(create_cluster, kind):
+def test_readers_leave_an_agent_without_memory_and_outlive_its_record(create_cluster, kind, repair):
     cluster = create_cluster(member_count=1)
-    poison = f"inject.index.{kind}"
     with Host(cluster, "host", "clustermapd-faults") as host:
         create_pool(cluster, "data")
-        reader = host.attach_client("vm")
+        reader = host.attach_client("vm", program=READER)
         wait_until((host.agent.cache_directory / "snapshot").exists, "the agent's cache")
-        create_daemon(cluster, 0, host=poison)
+        good_epoch = reader.get_epoch()
+        create_daemon(cluster, 0, host=f"inject.index.{kind}")
         reader.wait_for_status(error="index_failed")
         if kind == "abort":
             assert host.agent.process.wait(60) == -signal.SIGABRT
             host.agent.stop()
-        # Pools are indexed before daemons.
-        create_pool(cluster, "inject.index.bad_alloc")
+        # The agent indexes pools before daemons.
+        create_pool(cluster, "inject.subscriber.bad_alloc")
         if kind == "abort":
             host.agent.start("clustermapd-faults")
         wait_until(lambda: "std::bad_alloc" in host.agent.log_file.read_text(), "the agent's error")
-        if kind == "abort":
-            reader.wait_for_status(error="index_failed", is_stale=True)
-            # This rewrites the record, and does not repair it.
-            epoch = cluster.apply_command({"type": "daemon.reweight", "id": 0, "weight": 2.5, "force": True})["epoch"]
-            assert not is_reached_within(lambda: reader.get_epoch() >= epoch, 2 * FALLBACK_TIMEOUT_S)
-        reader.wait_for_epoch(cluster.apply_command({"type": "daemon.remove", "id": 0, "force": True})["epoch"])
+        reader.wait_for_status(error="index_failed", is_stale=True, is_connected=True, uses_agent=False)
+        assert reader.get_epoch() == good_epoch
+        command = {"type": "daemon.remove"} if repair == "deletion" else {"type": "daemon.update", "host": "repaired"}
+        reader.wait_for_epoch(cluster.apply_command(command | {"id": 0, "force": True})["epoch"])
         reader.wait_for_status(error="ok", is_stale=False, uses_agent=False)
 
 
-@mark_known_issue("an agent without memory detects no repair but the deletion of a named record")
-@pytest.mark.parametrize("step", ["replacement", "index"], ids=["unnamed_record", "replaced_record"])
-def test_readers_leave_an_agent_without_memory_after_any_repair(create_cluster, step):
+def test_readers_leave_an_agent_without_memory_after_its_crash_on_a_deletion(create_cluster):
     cluster = create_cluster(member_count=1)
     with Host(cluster, "host", "clustermapd-faults") as host:
         create_pool(cluster, "data")
-        reader = host.attach_client("vm")
-        create_daemon(cluster, 0, host=f"inject.{step}.abort")
-        if step == "replacement":
-            reader.wait_for_epoch(create_pool(cluster, "later"))
-            # A crash on a deletion names no record.
-            cluster.apply_command({"type": "daemon.remove", "id": 0, "force": True})
+        reader = host.attach_client("vm", program=READER)
+        create_daemon(cluster, 0, host="inject.replacement.abort")
+        reader.wait_for_epoch(create_pool(cluster, "later"))
+        cluster.apply_command({"type": "daemon.remove", "id": 0, "force": True})
         assert host.agent.process.wait(60) == -signal.SIGABRT
         host.agent.stop()
         reader.wait_for_status(error="index_failed")
-        if step == "index":
-            cluster.apply_command({"type": "daemon.update", "id": 0, "host": "repaired", "force": True})
         # The agent must lack memory for every epoch that it could publish.
         shutil.rmtree(host.agent.cache_directory)
-        epoch = create_pool(cluster, "inject.index.bad_alloc")
-        start_direct_reader(host, program="agent-reader", client_name="vm").wait_for_epoch(epoch)
+        epoch = create_pool(cluster, "inject.subscriber.bad_alloc")
+        start_direct_reader(host, client_name="vm").wait_for_epoch(epoch)
         host.agent.start("clustermapd-faults")
-        wait_until(lambda: "std::bad_alloc" in host.agent.log_file.read_text(), "the agent's error")
-        has_epoch = is_reached_within(lambda: reader.get_epoch() >= epoch, 2 * FALLBACK_TIMEOUT_S)
-        check_promise(has_epoch, "the reader waits for an agent that only lacks memory")
+        reader.wait_for_epoch(epoch)
+
+
+def test_an_agent_that_has_failed_outside_of_any_record_stays_up_and_follows_the_repair(create_cluster):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host", "clustermapd-faults") as host:
+        reader = host.attach_client("vm", program=READER)
+        bad_epoch = create_pool(cluster, "inject.topology.abort")
+        assert host.agent.process.wait(60) == -signal.SIGABRT
+        host.agent.stop()
+        host.agent.start("clustermapd-faults")
+        wait_until(lambda: f"cannot index epoch {bad_epoch}" in host.agent.log_file.read_text(), "the agent's error")
+        epoch = delete_pool(cluster, "inject.topology.abort")
+        reader.wait_until_attached().wait_for_epoch(epoch)
+        assert host.agent.process.poll() is None
 
 
 def test_an_agent_takes_the_newest_map_after_a_crash_on_a_delta(cluster, host):
@@ -258,10 +295,11 @@ def test_a_past_map_never_ends_or_blocks_a_library(cluster, kind):
         host.grant_client("vm")
         reader = host.attach_client("vm", program=READER) if uses_agent else start_direct_reader(host, client_name="vm")
         reader.wait_for_status(is_stale=False)
-        children_files = list(Path(f"/proc/{reader.process.pid}/task").glob("*/children"))
+        # A direct connection has a helper of its own.
+        idle_helper_count = len(list_helper_ids(reader.process))
 
         def has_child():
-            return any(children_file.read_text() for children_file in children_files)
+            return len(list_helper_ids(reader.process)) > idle_helper_count
 
         if kind == "infinite_loop":
             assert reader.call_method("fetch_past_map", epoch=bad_epoch) is None
@@ -290,7 +328,7 @@ def test_a_past_map_fails_while_no_child_can_be_started(cluster):
         first_unused = next(number for number in itertools.count() if number not in open_descriptors)
         limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
         resource.prlimit(process_id, resource.RLIMIT_NOFILE, (first_unused, limits[1]))
-        with pytest.raises(AssertionError, match="unavailable.*pipe2 failed: Too many open files"):
+        with pytest.raises(AssertionError, match="unavailable.*socketpair.*Too many open files"):
             fetch_result(reader, "fetch_past_map", epoch=bad_epoch)
         resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
         assert fetch_result(reader, "fetch_past_map", epoch=good_epoch) == good_epoch
@@ -306,7 +344,7 @@ def test_an_epoch_that_an_agent_with_other_code_has_indexed_is_still_tried(clust
 
 
 @pytest.mark.parametrize("uses_agent", [False, True])
-def test_only_earlier_epochs_fork(cluster, host, uses_agent):
+def test_only_earlier_epochs_need_a_helper_of_their_own(cluster, host, uses_agent):
     earlier_epoch = host.grant_client(f"earlier-{uses_agent}")
     host.attach_client(f"first-{uses_agent}")
     reader = host.attach_client("vm", program=READER) if uses_agent else start_direct_reader(host, client_name="vm")
@@ -320,13 +358,19 @@ def test_only_earlier_epochs_fork(cluster, host, uses_agent):
     assert count_page_faults_of_children(reader) > 0
 
 
-@mark_known_issue("it runs in the application, so a crash in placement would end that")
-def test_the_placement_in_a_later_epoch_is_tried_in_a_child(cluster, host):
-    reader = start_direct_reader(host, client_name="vm")
-    reader.wait_for_status(is_stale=False)
-    epoch = create_pool(cluster, "later-placement")
-    reader.wait_for_epoch(epoch)
-    pool_id = get_pool_id(cluster, "later-placement")
-    pg_range = {"pool_id": pool_id, "first_epoch": epoch, "last_epoch": epoch}
-    assert fetch_result(reader, "fetch_past_intervals", **pg_range) == [epoch]
-    check_promise(count_page_faults_of_children(reader) > 0, "the library started no child")
+def test_a_placement_in_the_intervals_of_a_later_epoch_does_not_end_the_application(create_cluster):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host") as host:
+        host.grant_client("vm")
+        reader = start_direct_reader(host, client_name="vm")
+        reader.wait_for_status(is_stale=False)
+        name = "pool.inject.placement."
+        pool = {"type": "pool.create", "name": name, "pg_count": 8, "size": 1, "force": True}
+        good_epoch = cluster.apply_command(pool)["epoch"]
+        create_daemon(cluster, 0, host="abort")
+        bad_epoch = cluster.apply_command({"type": "daemon.mark_in", "id": 0, "force": True})["epoch"]
+        reader.wait_for_epoch(bad_epoch)
+        pg_range = {"pool_id": get_pool_id(cluster, name), "first_epoch": good_epoch}
+        with pytest.raises(AssertionError, match="index_failed"):
+            fetch_result(reader, "fetch_past_intervals", last_epoch=bad_epoch, **pg_range)
+        assert fetch_result(reader, "fetch_past_intervals", last_epoch=good_epoch, **pg_range) == [good_epoch]

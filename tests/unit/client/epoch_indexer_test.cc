@@ -1,5 +1,6 @@
 #include "client/index/epoch_indexer.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -26,9 +27,10 @@ class EpochIndexerDeathTest : public testing::Test {
   }
 
   // An agent passes `on_failure`.
-  bool try_start(decltype(inject_native_bug) interrupt = nullptr, std::function<void()> on_failure = {}) {
+  bool try_start(decltype(inject_native_bug) interrupt = nullptr, std::function<void()> on_failure = {},
+                 int trial_program = -1) {
     inject_native_bug = interrupt;
-    return EpochIndexer({}, std::move(on_failure)).try_index_cached_epoch(epoch_, cache_, {});
+    return EpochIndexer({}, std::move(on_failure), trial_program).try_index_cached_epoch(epoch_, cache_, {});
   }
 
  private:
@@ -37,17 +39,12 @@ class EpochIndexerDeathTest : public testing::Test {
   VerifiedEpochPtr epoch_;
 };
 
-TEST_F(EpochIndexerDeathTest, ATerminatedLibraryKeepsItsCache) {
-  EXPECT_EXIT(try_start(send_signal<SIGTERM>), testing::KilledBySignal(SIGTERM), "");
-  EXPECT_TRUE(try_start());
-}
-
 TEST_F(EpochIndexerDeathTest, AKilledAgentKeepsItsCache) {
   EXPECT_EXIT(try_start(send_signal<SIGKILL>, [] {}), testing::KilledBySignal(SIGKILL), "");
   EXPECT_TRUE(try_start());
 }
 
-TEST_F(EpochIndexerDeathTest, ACrashedLibraryDoesNotIndexItsCacheAgain) {
+TEST_F(EpochIndexerDeathTest, ACrashedLibraryWithoutAHelperDoesNotIndexItsCacheAgain) {
   EXPECT_EXIT(try_start(send_signal<SIGABRT>), testing::KilledBySignal(SIGABRT), "");
   EXPECT_FALSE(try_start(send_signal<SIGABRT>));
   EXPECT_FALSE(try_start());
@@ -55,8 +52,8 @@ TEST_F(EpochIndexerDeathTest, ACrashedLibraryDoesNotIndexItsCacheAgain) {
 
 TEST_F(EpochIndexerDeathTest, AKilledLibraryKeepsItsCache) {
   EXPECT_EXIT(try_start(send_signal<SIGKILL>), testing::KilledBySignal(SIGKILL), "");
-  // Only the child is killed.
-  EXPECT_FALSE(try_start(send_signal<SIGKILL>));
+  const UniqueDescriptor program(open(TRIAL_PROGRAM, O_PATH));
+  EXPECT_TRUE(try_start(nullptr, {}, program.get()));
   EXPECT_TRUE(try_start());
 }
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "client/index/map_state.h"
+#include "clustermap/pg_history.h"
+#include "protocol/trial.pb.h"
+
+namespace clustermap::client {
+
+// Collects the records that a trial reads, so that the helper takes the same path through the code as the library.
+class TrialRequestBuilder {
+ public:
+  // The helper also computes the intervals of `pgs`. The records for which `is_skipped` holds are absent there.
+  explicit TrialRequestBuilder(const std::vector<PgId>& pgs = {}, RecordFilter is_skipped = {});
+
+  // Adds what advance_map(`previous`, `epoch`) does, for a helper that already has `previous` if `holds_previous`.
+  void add_first_epoch(const ClusterMap& previous, const VerifiedEpoch& epoch, bool holds_previous = false);
+  // `epoch` follows the one that was added last, unless it has no delta.
+  void add_next_epoch(const VerifiedEpoch& epoch);
+
+  pb::TrialRequest take_request() { return std::move(request_); }
+
+ private:
+  bool is_needed(std::string_view key) const;
+  void add_snapshot(const RecordSet& records);
+
+  RecordFilter is_skipped_;
+  pb::TrialRequest request_;
+};
+
+// Whether advance_map(`previous`, `epoch`) reads any record.
+bool reads_records(const ClusterMap& previous, const VerifiedEpoch& epoch);
+
+}  // namespace clustermap::client
