@@ -87,6 +87,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 of propagation exceeds 500 ms; `clustermapctl propagation` names who lags.
+      - alert: ClustermapSubscribersUnavailable
+        expr: min by (kind) (clustermap_unavailable_subscribers) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A {{ $labels.kind }} of the map receives no epochs; `clustermapctl propagation` names it."
       - alert: ClustermapFrequentElections
         expr: max(increase(clustermap_replica_ballot_changes_total[15m])) > 5
         labels: {severity: warning}

@@ -93,6 +93,18 @@ tests:
             exp_annotations:
               summary: No member has quorum, so the map cannot change and failed daemons are not marked down.
 
+  - name: A subscriber is unavailable once every member misses it
+    interval: 1m
+    input_series:
+      - {series: 'clustermap_unavailable_subscribers{kind="daemon", instance="a"}', values: 1x60}
+      - {series: 'clustermap_unavailable_subscribers{kind="daemon", instance="b"}', values: 0x30 1x29}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: ClustermapSubscribersUnavailable}
+      - eval_time: 45m
+        alertname: ClustermapSubscribersUnavailable
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: daemon}
+            exp_annotations: {summary: A daemon of the map receives no epochs; `clustermapctl propagation` names it.}
   - name: Propagation is slow once more than 1% of the subscribers lag
     interval: 1m
     input_series:

@@ -131,6 +131,7 @@ class Agent final : Environment, client::SessionListener {
 
   std::string encode_roots() const override { return store_.encode_roots(); }
   void publish_confirmation(feed::TimePoint time) override { store_.set_confirmation_time(time); }
+  bool is_connected() const override { return session_->is_connected(); }
   void request_confirmation() override { session_->request_confirmation(); }
   void request_history(const pb::HistoryQuery& query) override { session_->request_history(query); }
 
@@ -245,6 +246,7 @@ class Agent final : Environment, client::SessionListener {
   void handle_relay_event(const pb::RelayEvent& event) override {
     if (event.has_barrier_epoch()) dispatcher_.handle_barrier(event.barrier_epoch());
     if (event.has_beacon_request()) dispatcher_.request_beacon(event.beacon_request());
+    if (event.has_access_verdict()) dispatcher_.handle_verdict(event.access_verdict());
     if (!event.has_agent_admission()) return;
     admission_ = event.agent_admission();
     state_directory_.store_admission(admission_);
@@ -259,6 +261,7 @@ class Agent final : Environment, client::SessionListener {
     if (!address) throw std::runtime_error("the relay's observed_address: " + address.error().message);
     dispatcher_.set_source_address(*address);
     server_->start_service(admission_->agent_credential());
+    dispatcher_.set_credential(admission_->agent_credential());
   }
 
   void report_metrics() {

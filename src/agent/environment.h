@@ -37,7 +37,7 @@ class Environment {
   virtual void publish_confirmation(feed::TimePoint time) = 0;
 
   // These are the functions of client::Session.
-  virtual bool is_connected() const { return false; }
+  virtual bool is_connected() const = 0;
   virtual void request_confirmation() = 0;
   virtual void request_history(const pb::HistoryQuery& query) = 0;
   virtual void send_request(pb::SubscriberRequest request) = 0;

@@ -14,6 +14,17 @@ constexpr size_t kMaxListedAgents = 1 << 18;
 constexpr int kMaxSlowestCount = 10;
 constexpr size_t kMaxExampleBytes = 1024;
 
+using Entry = pb::DeliveryStatus::Downstream;
+// Whether it is a relay that has failed, whether it is not current, and its lag.
+using Severity = std::tuple<bool, bool, uint32_t>;
+
+Severity compute_severity(std::string_view kind, std::string_view state, uint32_t lag_ms) {
+  const bool is_current = state == kCurrentState;
+  return {!is_current && state != "lagging" && (kind == "relay" || kind == "member"), !is_current, lag_ms};
+}
+
+Severity compute_severity(const Entry& entry) { return compute_severity(entry.kind(), entry.state(), entry.lag_ms()); }
+
 }  // namespace
 
 void SubtreeReport::extend_agent_list(const pb::DownstreamReport& report) {
@@ -40,21 +51,29 @@ void merge_relay_status(std::map<uint64_t, pb::FleetStatus::Relay>& relays, cons
   relay.set_certificate_day_count(std::min(relay.certificate_day_count(), process.certificate_day_count()));
 }
 
-void add_if_slowest(pb::DeliveryStatus& status, std::string_view kind, std::string_view name, uint32_t lag_ms) {
-  using Entry = pb::DeliveryStatus::Downstream;
+void add_if_slowest(pb::DeliveryStatus& status, std::string_view kind, std::string_view name, uint32_t lag_ms,
+                    std::string_view state) {
+  if (state.empty()) state = std::chrono::milliseconds(lag_ms) > kMaxCurrentLag ? "lagging" : kCurrentState;
   auto& slowest = *status.mutable_slowest();
   const bool is_full = slowest.size() == kMaxSlowestCount;
-  if (lag_ms <= (is_full ? slowest.rbegin()->lag_ms() : 0) || std::max(kind.size(), name.size()) > map::kMaxNameBytes)
-    return;
+  const Severity severity = compute_severity(kind, state, lag_ms);
+  if (severity <= (is_full ? compute_severity(*slowest.rbegin()) : Severity())) return;
+  if (std::max({kind.size(), name.size(), state.size()}) > map::kMaxNameBytes) return;
   const auto position =
       std::ranges::find_if(slowest, [&](const Entry& entry) { return entry.kind() == kind && entry.name() == name; });
-  if (position != slowest.end() && position->lag_ms() >= lag_ms) return;
+  if (position != slowest.end() && compute_severity(*position) >= severity) return;
   Entry& entry = position != slowest.end() ? *position : is_full ? *slowest.rbegin() : *slowest.Add();
   entry.set_kind(std::string(kind));
   entry.set_name(std::string(name));
   entry.set_lag_ms(lag_ms);
+  entry.set_state(std::string(state));
   std::sort(slowest.pointer_begin(), slowest.pointer_end(),
-            [](const Entry* left, const Entry* right) { return left->lag_ms() > right->lag_ms(); });
+            [](const Entry* left, const Entry* right) { return compute_severity(*left) > compute_severity(*right); });
+}
+
+void merge_slowest(pb::DeliveryStatus& sum, const pb::DeliveryStatus& term) {
+  for (const Entry& entry : term.slowest())
+    add_if_slowest(sum, entry.kind(), entry.name(), entry.lag_ms(), entry.state());
 }
 
 }  // namespace clustermap::feed

@@ -11,6 +11,7 @@ namespace clustermap::feed {
 
 // A downstream whose lag exceeds this does not count as current.
 inline constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(250);
+inline constexpr std::string_view kCurrentState = "current";
 
 // What a relay has reported about the relays and the agents below it.
 struct SubtreeReport {
@@ -30,8 +31,12 @@ struct SubtreeReport {
 
 // Combines the processes of one relay, by `name_hash`: it is as bad as the worst of them.
 void merge_relay_status(std::map<uint64_t, pb::FleetStatus::Relay>& relays, const pb::FleetStatus::Relay& process);
-// Keeps `status.slowest` bounded and in order, with the worst lag of each downstream. Ignores a `lag_ms` of 0.
-void add_if_slowest(pb::DeliveryStatus& status, std::string_view kind, std::string_view name, uint32_t lag_ms);
+// Keeps `status.slowest` bounded, with the worst entry of each downstream. A relay that has failed comes first, because
+// it may be the cause of the others, and a current downstream last. Ignores a current one without a lag. An empty
+// `state` follows from `lag_ms`.
+void add_if_slowest(pb::DeliveryStatus& status, std::string_view kind, std::string_view name, uint32_t lag_ms,
+                    std::string_view state = "");
+void merge_slowest(pb::DeliveryStatus& sum, const pb::DeliveryStatus& term);
 void merge_unattached_subscribers(pb::FleetStatus& sum, const pb::FleetStatus& term);
 
 }  // namespace clustermap::feed

@@ -210,6 +210,8 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
     publisher_.request_agent_lists();
     const std::vector<uint64_t> hashes = publisher_.list_fresh_agents();
     answer.mutable_agent_hashes()->Add(hashes.begin(), hashes.end());
+    const std::vector<uint32_t> daemon_ids = publisher_.list_connected_daemons(hashes);
+    answer.mutable_connected_daemons()->mutable_ids()->Add(daemon_ids.begin(), daemon_ids.end());
   }
   if (!diverged.empty()) answer.set_diverged_subscriber(diverged.back());
   return answer;

@@ -382,12 +382,17 @@ class PendingPg(TypedDict):
 class DownstreamLag(TypedDict):
     kind: str
     name: str
+    state: str
     lag_ms: int
 
 
 class Propagation(State):
+    all_current: bool
     subscriber_count: int
     current_count: int
+    unavailable_agent_count: int
+    unavailable_daemon_count: int
+    unavailable_relay_count: int
     p50_ms: float
     p99_ms: float
     slowest: list[DownstreamLag]

@@ -74,7 +74,7 @@ def render_usage(usage: Any) -> list[str]:
 
 
 def render_propagation(document: Any) -> list[str]:
-    slowest_lines = format_table(document["slowest"], "kind name lag_ms")
+    slowest_lines = format_table(document["slowest"], "kind name state lag_ms")
     return [*render_record(_omit_fields(document, "slowest")), "", *slowest_lines]
 
 

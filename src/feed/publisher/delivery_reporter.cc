@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 using Kind = Identity::Kind;
 
 constexpr std::array<std::string_view, 4> kKindNames{"client", "daemon", "agent", "relay"};
-constexpr std::string_view kCurrentState = "current";
 constexpr Duration kCollectionInterval = 40ms;
 // About 500 times the cost of collecting the status.
 constexpr Duration kStatusLifetimePerDownstream = 200us;
@@ -112,7 +111,7 @@ pb::DaemonDelays DeliveryReporter::collect_daemon_delays(TimePoint now) {
 
 std::string_view DeliveryReporter::get_state_name(const Downstream& downstream, Duration lag, TimePoint now) const {
   static const std::string stale_metric = "agent_stale";
-  if (now - downstream.request_time >= kMaxFreshAge) return "silent";
+  if (downstream.is_silent(now)) return "silent";
   const bool is_agent = downstream.identity.kind == Kind::kAgent;
   if (downstream.delivery.is_failing) return "stale";
   if (context_.upstream.is_stale() || (is_agent && downstream.metrics.contains(stale_metric))) return "stale";
@@ -159,21 +158,27 @@ pb::DeliveryStatus DeliveryReporter::collect_status() const {
   monitor_.get_histogram().encode_buckets(status);
   for (const auto& [id, downstream] : context_.downstreams) {
     if (downstream->phase != Downstream::Phase::kAdmitted || downstream->is_standby()) continue;
-    const Duration lag = monitor_.get_lag(*downstream, now);
-    uint64_t current_count = downstream->sessions.size();
-    status.set_subscriber_count(status.subscriber_count() + current_count);
+    const Identity& identity = downstream->identity;
+    // Its subscribers may have moved, and it cannot report that. The gateway misses it, because the map lists it.
+    if (identity.is_forwarder() && downstream->is_silent(now)) continue;
+    uint64_t subscriber_count = downstream->sessions.size();
+    uint64_t current_count = subscriber_count;
     if (downstream->subtree && downstream->subtree->status.has_delivery()) {
       const pb::DeliveryStatus& subtree = downstream->subtree->status.delivery();
-      current_count = std::min(current_count, subtree.current_count());
-      for (const auto& entry : subtree.slowest()) add_if_slowest(status, entry.kind(), entry.name(), entry.lag_ms());
+      subscriber_count = std::min(subscriber_count, subtree.subscriber_count());
+      current_count = std::min(subscriber_count, subtree.current_count());
+      merge_slowest(status, subtree);
     }
-    if (get_state_name(*downstream, lag, now) == kCurrentState) {
-      status.set_current_count(status.current_count() + current_count);
-    }
-    const Identity& identity = downstream->identity;
+    Duration lag = monitor_.get_lag(*downstream, now);
+    const std::string_view state = get_state_name(*downstream, lag, now);
+    status.set_subscriber_count(status.subscriber_count() + subscriber_count);
+    if (state == kCurrentState) status.set_current_count(status.current_count() + current_count);
+    // The gateway names a stale relay in place of its subscribers.
+    if (context_.upstream.is_stale()) continue;
+    if (downstream->is_silent(now)) lag = std::max(lag, now - downstream->request_time);
     add_if_slowest(status, kKindNames[static_cast<size_t>(identity.kind)],
                    identity.is_daemon() ? std::to_string(identity.daemon_id) : std::string_view(identity.name),
-                   to_milliseconds(lag));
+                   to_milliseconds(lag), state);
   }
   return status_ = status;
 }

@@ -67,6 +67,8 @@ class Publisher {
   pb::FleetStatus collect_fleet_status() const;
   // The terms of `agent_hash_sum`. Those of the relays below are current only while request_agent_lists() is repeated.
   std::vector<uint64_t> list_fresh_agents() const;
+  // Omits those behind a silent connection, or behind another agent than those of list_fresh_agents().
+  std::vector<uint32_t> list_connected_daemons(std::span<const uint64_t> fresh_agent_hashes) const;
   void request_agent_lists();
   // The answers go to Upstream::report_agent_statuses(), some of them before this returns.
   void handle_agent_query(const pb::AgentQuery& query) { delivery_reporter_.handle_agent_query(query); }

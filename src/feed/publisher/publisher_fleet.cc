@@ -1,4 +1,5 @@
 // The methods of Publisher that tell which relays and agents of its subtree work. See docs/monitoring.md.
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "feed/name_hash.h"
@@ -10,8 +11,6 @@
 namespace clustermap::feed {
 namespace {
 
-// A relay reports every second, and an agent requests a confirmation before its last one is kMaxFreshAge old.
-constexpr std::chrono::seconds kSilenceTimeout{5};
 constexpr size_t kMaxAgentErrorBytes = 512;
 
 }  // namespace
@@ -19,7 +18,7 @@ constexpr size_t kMaxAgentErrorBytes = 512;
 std::vector<Downstream*> Publisher::list_responsive_downstreams(std::string_view key_prefix) const {
   std::vector<Downstream*> downstreams = index_.find_by_key_prefix(key_prefix);
   std::erase_if(downstreams, [now = context_.host.get_time()](const Downstream* downstream) {
-    return downstream->is_standby() || now - downstream->request_time >= kSilenceTimeout;
+    return downstream->is_standby() || downstream->is_silent(now);
   });
   return downstreams;
 }
@@ -79,6 +78,17 @@ std::vector<uint64_t> Publisher::list_fresh_agents() const {
                          [&](uint64_t hash) { return rack.empty() || racks_.has_agent(rack, hash); });
   }
   return hashes;
+}
+
+std::vector<uint32_t> Publisher::list_connected_daemons(std::span<const uint64_t> fresh_agent_hashes) const {
+  const absl::flat_hash_set<uint64_t> agent_hashes(fresh_agent_hashes.begin(), fresh_agent_hashes.end());
+  std::vector<uint32_t> ids;
+  sessions_.visit_daemons([&, now = context_.host.get_time()](const SessionRecord& daemon) {
+    if (daemon.downstream->is_silent(now)) return;
+    if (daemon.agent_host.empty() || agent_hashes.contains(hash_name(daemon.agent_host)))
+      ids.push_back(daemon.identity.daemon_id);
+  });
+  return ids;
 }
 
 void Publisher::request_agent_lists() {

@@ -50,13 +50,19 @@ Metrics Publisher::collect_metrics() const {
   };
   Metrics metrics(own_values.begin(), own_values.end());
   metrics["relay_write_interval_seconds_max"] = std::chrono::duration<double>(distributor_.get_round_time()).count();
-  for (const Downstream* agent : index_.find_by_key_prefix(map::kAgentPrefix)) {
-    if (agent->is_standby()) continue;
+  // The subscribers of a silent agent or relay may have moved, and would then count twice.
+  for (const Downstream* agent : list_responsive_downstreams(map::kAgentPrefix)) {
     ++metrics["relay_agents"];
     metrics["relay_attached_subscribers"] += static_cast<double>(agent->sessions.size());
     add_metrics(metrics, agent->metrics);
   }
-  for (const Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) add_metrics(metrics, relay->metrics);
+  for (const Downstream* relay : index_.find_by_key_prefix(map::kRelayPrefix)) {
+    Metrics terms = relay->metrics;
+    // A counter that left the sum and returned would appear to rise.
+    if (relay->is_silent(context_.host.get_time()))
+      std::erase_if(terms, [](const auto& term) { return !term.first.ends_with("_total"); });
+    add_metrics(metrics, terms);
+  }
   return metrics;
 }
 

@@ -94,7 +94,7 @@ pb::DownstreamReport limit_report_to_rack(const PublisherContext& context, const
     delivery.clear_slowest();
     for (const pb::DeliveryStatus::Downstream& entry : report.fleet_status().delivery().slowest()) {
       if (is_in_rack(context.get_records(), racks, rack, entry))
-        add_if_slowest(delivery, entry.kind(), entry.name(), entry.lag_ms());
+        add_if_slowest(delivery, entry.kind(), entry.name(), entry.lag_ms(), limit_label(entry.state()));
     }
   }
   if (report.has_agent_statuses()) {

@@ -2,7 +2,6 @@ import {createDetails, createElement, createLabel, createTable, getElement, upda
 
 const REFRESH_INTERVAL_MS = 2000;
 const SILENCE_WARNING_MS = 2500;
-const SILENT_RELAY_LAG_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
 const TOKEN_KEY = "clustermap-token";
 const EPOCH_COUNT = 5;
@@ -138,15 +137,18 @@ function createHealth(status) {
 }
 
 function createPropagation(propagation) {
-  const {current_count: currentCount, subscriber_count: count, p50_ms: p50, p99_ms: p99} = propagation;
+  const {all_current: isAllCurrent, current_count: currentCount, subscriber_count: count, p50_ms: p50, p99_ms: p99} = propagation;
+  const unavailable = ["relay", "agent", "daemon"].map((kind) => [propagation[`unavailable_${kind}_count`], kind])
+    .filter(([number]) => number > 0).map(([number, kind]) => `${number} ${kind}${number === 1 ? "" : "s"}`).join(", ");
+  // A stale member hears of no other relay.
+  const absence = propagation.stale ? ", as far as this member knows" : unavailable && `; unavailable: ${unavailable}`;
   const times = p99 > 0 ? `; an epoch takes ${p50} ms at p50 and ${p99} ms at p99` : "";
-  const rows = propagation.slowest.map((item) => [item.kind, item.name, `${item.lag_ms} ms`]);
-  // The subscribers of a silent relay may be unknown.
-  const hasSilentRelay = propagation.slowest.some((item) => item.kind === "relay" && item.lag_ms >= SILENT_RELAY_LAG_MS);
-  const isCurrent = currentCount === count && !hasSilentRelay && !propagation.stale;
+  const rows = propagation.slowest.map((item) => [item.kind, item.name,
+    createLabel(item.state === "current" ? "good" : "warning", item.state), item.lag_ms > 0 ? `${item.lag_ms} ms` : "unknown"]);
+  const summary = createLabel(isAllCurrent ? "good" : "warning", `${currentCount}/${count} subscribers are current${absence}`);
   return [
-    createElement("p", "", createLabel(isCurrent ? "good" : "warning", `${currentCount}/${count} subscribers are current`), times),
-    createTable(["Slowest", "Name", "Lag"], rows, "Nobody lags."),
+    createElement("p", "", summary, times),
+    createTable(["Slowest", "Name", "State", "Lag"], rows, isAllCurrent ? "Nobody lags." : "No relay names the others."),
   ];
 }
 

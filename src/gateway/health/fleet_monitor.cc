@@ -85,17 +85,14 @@ std::set<MemberId> RelayProcessCounter::list_stale_members(const pb::ReplicaStat
   return member_ids;
 }
 
-bool FleetMonitor::update_warnings(const RecordReader& records, Answers answers,
+void FleetMonitor::update_warnings(const RecordReader& records, Answers answers,
                                    const std::set<MemberId>& silent_member_ids,
                                    const std::set<MemberId>& stale_member_ids) {
   ++poll_count_;
   check_relays(records, answers);
   check_members(silent_member_ids, stale_member_ids);
   check_attachments(answers);
-  if (awaits_agent_lists_) check_agents(records, answers);
-  // `agent_hash_sum` would be shorter than the lists, but the relay of one rack can give it any value.
-  awaits_agent_lists_ = poll_count_ % kPollsPerAgentCheck == 0;
-  return awaits_agent_lists_;
+  if (poll_count_ % kPollsPerAgentCheck == 1 && poll_count_ > 1) check_agents(records, answers);
 }
 
 bool FleetMonitor::record_failure(uint64_t name_hash, const FailurePolls& previous, FailurePolls& current) const {

@@ -38,9 +38,8 @@ class FleetMonitor {
  public:
   using Answers = std::span<const pb::RelayAnswer* const>;
 
-  // Call it before each metrics poll, once per second, with the latest answer of each process. Returns whether that
-  // poll must set `lists_agents`.
-  bool update_warnings(const RecordReader& records, Answers answers, const std::set<MemberId>& silent_member_ids = {},
+  // Call it before each metrics poll, once per second, with the latest answer of each process.
+  void update_warnings(const RecordReader& records, Answers answers, const std::set<MemberId>& silent_member_ids = {},
                        const std::set<MemberId>& stale_member_ids = {});
   // A relay process of that member has answered with a new nonce. A restart can be too short to miss a poll.
   void record_restart(MemberId member_id) { member_flaps_.record_failure(member_id); }
@@ -62,7 +61,6 @@ class FleetMonitor {
   bool record_failure(uint64_t name_hash, const FailurePolls& previous, FailurePolls& current) const;
 
   uint64_t poll_count_ = 0;
-  bool awaits_agent_lists_ = false;
   FailurePolls relay_failures_;
   FailurePolls member_failures_;  // By member id.
   FailurePolls agent_failures_;

@@ -6,6 +6,9 @@ namespace clustermap::gateway {
 
 std::string_view get_metric_description(std::string_view name) {
   static const std::map<std::string_view, std::string_view> descriptions{
+      {"current_subscribers", "Subscribers of the whole cluster that are fresh and lag by at most 250 ms."},
+      {"subscribers", "Subscribers of the whole cluster, including those that the map expects in vain."},
+      {"unavailable_subscribers", "Up daemons, agents and relays of the map that are not connected, silent or stale."},
       {"daemons", "Storage daemons by rack and state."},
       {"epoch", "The latest epoch of this member."},
       {"gateway_queued_requests", "Requests that wait for a worker."},

@@ -94,12 +94,6 @@ void RelayQueries::add_counter_increases(const ProcessId& process_id, const pb::
   }
 }
 
-bool RelayQueries::can_list_every_agent() const {
-  return replica_.get_status().quorum() && std::ranges::all_of(processes_, [](const auto& entry) {
-           return entry.second.metrics_answer.fleet_status().has_delivery();
-         });
-}
-
 void RelayQueries::append_warnings(std::vector<Warning>& warnings) const {
   if (auto warning = find_divergence_warning()) warnings.push_back(std::move(*warning));
   if (!replica_.get_status().quorum()) return;
@@ -150,6 +144,7 @@ void RelayQueries::poll_metrics() {
                 [](const auto& entry) { return net::Clock::now() - entry.second.answer_time > 10min; });
   pb::RelayQuery query;
   query.set_metrics(true);
+  query.set_lists_agents(true);
   if (replica_.get_status().quorum()) {
     std::vector<const pb::RelayAnswer*> answers;
     answers.reserve(processes_.size());
@@ -163,14 +158,15 @@ void RelayQueries::poll_metrics() {
       poll_count = counter.has_all_answers(member.id()) ? 0 : poll_count + 1;
     }
     const std::set<MemberId> silent_member_ids = counter.list_silent_members(replica_.get_status());
-    propagation_.set_silent_members(silent_member_ids, net::Clock::now());
-    query.set_lists_agents(fleet_.update_warnings(replica_.get_state().records, answers, silent_member_ids,
-                                                  counter.list_stale_members(replica_.get_status())));
+    if (!replica_.is_stale()) propagation_.set_silent_members(silent_member_ids, net::Clock::now());
+    fleet_.update_warnings(replica_.get_state().records, answers, silent_member_ids,
+                           counter.list_stale_members(replica_.get_status()));
   } else {
     // Every relay and agent is stale without quorum, and needs time to recover afterwards.
     fleet_ = {};
     silent_poll_counts_.clear();
   }
+  if (replica_.is_stale()) propagation_.record_own_failure(net::Clock::now());
   send_query(query);
 }
 

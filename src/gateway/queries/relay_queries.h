@@ -42,8 +42,6 @@ class RelayQueries {
   // Summed over the processes that `member_id` feeds. A counter includes those that it has fed, and never falls.
   std::map<std::string, double> get_metrics(MemberId member_id) const;
   const PropagationMonitor& get_propagation() const { return propagation_; }
-  // False without quorum, and while a member runs release 0.2.
-  bool can_list_every_agent() const;
   // Those about relays, agents and diverged subscribers.
   void append_warnings(std::vector<Warning>& warnings) const;
 

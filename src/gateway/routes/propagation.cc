@@ -66,9 +66,27 @@ void add_agent_statuses(Services& services, const std::string& principal,
     AgentCollector(std::move(page), send_response, "unknown").check_completion(kAgentQueryTimeout);
     return;
   }
-  const std::string_view absent_state = services.relays.can_list_every_agent() ? "disconnected" : "unknown";
+  const std::string_view absent_state = services.replica.get_status().quorum() ? "disconnected" : "unknown";
   std::ignore = services.relays.start_query(
       principal, std::move(query), std::make_unique<AgentCollector>(std::move(page), send_response, absent_state));
+}
+
+Json describe_propagation(const Propagation& propagation) {
+  const pb::DeliveryStatus& status = propagation.status;
+  const feed::DelayHistogram histogram(status);
+  const auto describe_quantile = [&](double fraction) {
+    return static_cast<double>(histogram.estimate_quantile(fraction) / 10us) / 100;
+  };
+  Json body{{"all_current", propagation.is_all_current()},
+            {"subscriber_count", status.subscriber_count()},
+            {"current_count", status.current_count()}};
+  for (const auto& [kind, count] : propagation.unavailable_counts) body["unavailable_" + kind + "_count"] = count;
+  body.update({{"p50_ms", describe_quantile(0.5)}, {"p99_ms", describe_quantile(0.99)}, {"slowest", Json::array()}});
+  for (const pb::DeliveryStatus::Downstream& entry : status.slowest()) {
+    body["slowest"].push_back(
+        {{"kind", entry.kind()}, {"name", entry.name()}, {"state", entry.state()}, {"lag_ms", entry.lag_ms()}});
+  }
+  return body;
 }
 
 }  // namespace
@@ -79,22 +97,22 @@ void handle_list_agents(Services& services, const ExchangePtr& exchange) {
   handle_query(services, exchange);
 }
 
+void collect_propagation(Services& services, bool is_stale, std::function<void(Propagation)> on_done) {
+  services.background.run_task(
+      [monitor = services.relays.get_propagation(),
+       records = services.has_records() ? services.replica.get_state().records : RecordSet(),
+       member_id = services.config.member_id, is_stale,
+       now = net::Clock::now()] { return monitor.collect_propagation(records, member_id, is_stale, now); },
+      std::move(on_done));
+}
+
 void handle_get_propagation(Services& services, const ExchangePtr& exchange) {
-  const pb::DeliveryStatus status = services.relays.get_propagation().collect_status(net::Clock::now());
-  const feed::DelayHistogram histogram(status);
-  const auto describe_quantile = [&](double fraction) {
-    return static_cast<double>(histogram.estimate_quantile(fraction) / 10us) / 100;
-  };
-  Json body = describe_state(services.replica.get_state(), exchange->is_stale);
-  body.update({{"subscriber_count", status.subscriber_count()},
-               {"current_count", status.current_count()},
-               {"p50_ms", describe_quantile(0.5)},
-               {"p99_ms", describe_quantile(0.99)},
-               {"slowest", Json::array()}});
-  for (const pb::DeliveryStatus::Downstream& entry : status.slowest()) {
-    body["slowest"].push_back({{"kind", entry.kind()}, {"name", entry.name()}, {"lag_ms", entry.lag_ms()}});
-  }
-  exchange->send_response(make_json_response(body));
+  const Json state_fields = describe_state(services.replica.get_state(), exchange->is_stale);
+  collect_propagation(services, exchange->is_stale, [exchange, state_fields](const Propagation& propagation) {
+    Json body = state_fields;
+    body.update(describe_propagation(propagation));
+    exchange->send_response(make_json_response(body));
+  });
 }
 
 }  // namespace clustermap::gateway

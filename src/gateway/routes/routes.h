@@ -44,6 +44,8 @@ RouteHandler handle_list_sessions, handle_barrier;
 
 // propagation.cc
 RouteHandler handle_get_propagation, handle_list_agents;
+// Reads the map on the background thread. `is_stale` describes this member.
+void collect_propagation(Services& services, bool is_stale, std::function<void(Propagation)> on_done);
 
 // usage.cc
 RouteHandler handle_safe_to_stop, handle_get_usage;

@@ -165,16 +165,25 @@ void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_get_metrics(Services& services, const ExchangePtr& exchange) {
-  services.health.refresh_warnings([&services, exchange] {
-    const RecordSet records = services.has_records() ? services.replica.get_state().records : RecordSet();
-    services.background.run_task(
-        std::bind_front(count_daemons, records), [&services, exchange](std::vector<Metrics::Sample> samples) {
-          std::ranges::move(collect_samples(services), std::back_inserter(samples));
-          exchange->send_response(
-              {200,
-               services.metrics.serialize_with(
-                   samples, services.relays.get_propagation().get_member_histogram(services.config.member_id)),
-               "text/plain; version=0.0.4; charset=utf-8"});
+  const auto send_metrics = [&services, exchange](const Propagation& propagation,
+                                                  std::vector<Metrics::Sample> samples) {
+    std::ranges::move(collect_samples(services), std::back_inserter(samples));
+    samples.push_back({"subscribers", static_cast<double>(propagation.status.subscriber_count())});
+    samples.push_back({"current_subscribers", static_cast<double>(propagation.status.current_count())});
+    for (const auto& [kind, count] : propagation.unavailable_counts) {
+      samples.push_back({"unavailable_subscribers", static_cast<double>(count), {{"kind", kind}}});
+    }
+    const feed::DelayHistogram delays =
+        services.relays.get_propagation().get_member_histogram(services.config.member_id);
+    exchange->send_response(
+        {200, services.metrics.serialize_with(samples, delays), "text/plain; version=0.0.4; charset=utf-8"});
+  };
+  services.health.refresh_warnings([&services, send_metrics] {
+    collect_propagation(
+        services, services.replica.is_stale(), [&services, send_metrics](const Propagation& propagation) {
+          const RecordSet records = services.has_records() ? services.replica.get_state().records : RecordSet();
+          services.background.run_task(std::bind_front(count_daemons, records),
+                                       std::bind_front(send_metrics, propagation));
         });
   });
 }

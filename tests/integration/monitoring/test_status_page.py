@@ -13,6 +13,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
 from harness import wait_until
+from harness.agents import Host
 from harness.load import BackgroundLoad
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon
 from harness.tokens import create_token
@@ -162,6 +163,18 @@ def test_page_shows_a_silent_relay_and_that_it_has_not_counted_every_fault(creat
         wait_for_text(browser, "propagation", "member-1")
 
 
+def test_page_names_an_agent_that_has_disappeared(create_cluster, browser):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host0") as host:
+        host.attach_client("vm")
+        open_page(browser, cluster)
+        wait_for_text(browser, "propagation", "1/1 subscribers are current")
+        host.agent.stop(signal.SIGKILL)
+        wait_for_text(browser, "propagation", "1/2 subscribers are current; unavailable: 1 agent")
+        wait_for_text(browser, "propagation", "host0 unavailable")
+        assert browser.find_elements(By.CSS_SELECTOR, "#propagation p .warning")
+
+
 def test_page_blames_only_the_member_that_serves_it(create_cluster, browser):
     cluster = create_cluster(member_count=3)
     open_page(browser, cluster)
@@ -170,6 +183,9 @@ def test_page_blames_only_the_member_that_serves_it(create_cluster, browser):
         (process_id,) = cluster.members[0].find_process_ids(role)
         os.kill(process_id, signal.SIGSTOP)
         wait_for_text(browser, "error", message)
+        if role == "replica":
+            wait_for_text(browser, "propagation", "member member-1 stale")
+            assert "relay" not in browser.find_element(By.ID, "propagation").text
         os.kill(process_id, signal.SIGCONT)
         wait_until(lambda: not browser.find_element(By.ID, "error").is_displayed(), "the end of the message")
 
