@@ -32,6 +32,13 @@ struct Context {
     return member == configured.end() ? nullptr : &*member;
   }
 
+  // One member's permit suffices, because a first start needs every member, and so shows that none has data.
+  bool is_start_permitted() const {
+    return std::ranges::any_of(core.get_configuration().members(), [this](const pb::PaxosMember& member) {
+      return is_reachable(member.id()) && members.get_status(member.id()).has_start_permit();
+    });
+  }
+
   size_t get_majority_size() const {
     return std::ranges::count(core.get_configuration().members(), false, &pb::PaxosMember::learner) / 2 + 1;
   }

@@ -249,7 +249,8 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
 
 void Leader::bootstrap_cluster(const pb::WriteSet& bootstrap_writes) {
   if (context_.sequencer.get_store().get_installed_epoch() > 0 || !admitted_.empty()) return;
-  if (bootstrap_writes.writes().empty() || context_.now < next_bootstrap_time_) return;
+  if (bootstrap_writes.writes().empty() || context_.now < next_bootstrap_time_ || !context_.is_start_permitted())
+    return;
   next_bootstrap_time_ = context_.now + kBootstrapRetryInterval;
   pb::Command command;
   command.set_kind(pb::Command::BOOTSTRAP);

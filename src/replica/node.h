@@ -92,11 +92,6 @@ class Node {
   bool is_sync_overdue() const { return synced_seal_announcer_.get_time_until_overdue() <= Duration(); }
   // As SealAnnouncer::set_recovered_state(), for Stage::kChosen. Call it before the first flush.
   void set_recovered_state(EpochState state) { chosen_seal_announcer_.set_recovered_state(std::move(state)); }
-  // These have the contracts of the paxos::Core methods of the same names.
-  std::optional<paxos::Ballot> get_superseding_ballot() const {
-    return std::max(core_->get_superseding_ballot(), snapshots_.get_superseding_ballot());
-  }
-  void prefer_history(paxos::Ballot min_ballot) { core_->prefer_history(min_ballot); }
   // See store::Retention. It expires unless it is repeated.
   void set_oldest_needed_epoch(EpochNumber epoch);
   const store::StateStore& get_store() const { return store_; }

@@ -1,6 +1,7 @@
 // The methods of Node that describe it to peers and operators.
 #include <fmt/format.h>
 
+#include "base/generation.h"
 #include "replica/node.h"
 
 namespace clustermap::replica {
@@ -45,6 +46,7 @@ pb::MemberStatus Node::make_member_status() const {
   pb::MemberStatus status;
   status.set_offered_module(options_.offered_module_hash);
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
+  status.set_has_start_permit(store_.get_installed_epoch() == 0 && host_.has_start_permit());
   status.set_key_sha256(host_.get_key_sha256());
   status.set_lacks_request_ids(lacks_request_ids());
   status.set_syncs_during_download(snapshots_.is_receiving() && context_.now - sync_time_ < kMaxSyncAge);
@@ -139,7 +141,7 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   for (const pb::PaxosMember& peer : core_->get_peers()) {
     if (!core_->get_peer_status(peer.id()).has_conflicting_history) continue;
     add_warning(status, "history_conflict", fmt::format("member {} holds another history than this member", peer.id()),
-                "after a restore, every member but the restored one must start with an empty data directory");
+                "it has missed a restore by release 0.5 or earlier: stop it, move its data/ away and start it");
   }
   const char* const recovery_remedy =
       "run every member: a new cluster needs all of them once, and a member of an existing one recovers from the "
@@ -182,7 +184,17 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
   if (core_->has_quorum() && store_.get_installed_epoch() == 0 && options_.bootstrap_writes.writes().empty()) {
     add_warning(status, "data_lost", "no member holds the data of this cluster",
                 "restore a backup with `clustermapd backup restore`");
+  } else if (core_->has_quorum() && store_.get_installed_epoch() == 0 && !context_.is_start_permitted()) {
+    add_warning(status, "start_not_permitted",
+                "every member is empty, and the permit for a first start is used or older than one hour",
+                "if this cluster has run before, restore it with `clustermapd backup restore`; otherwise run "
+                "`clustermapd member permit --config config.toml` on one member");
   }
+  if (is_restoring(store_.get_installed_reader())) {
+    add_warning(status, "restoring", "the cluster has been restored, and feeds no subscriber yet",
+                "run `clustermapctl restore status`, which names the next command");
+  }
+  generation_guard_.add_warnings(status);
   for (const auto& [member_id, offset_ms] : clock_.list_skews(core_->get_configuration())) {
     add_warning(status, "clock_skew",
                 fmt::format("the clock of member {} is {} s {} the median of the members' clocks", member_id,

@@ -11,8 +11,6 @@ constexpr Duration kRefusalLifetime = std::chrono::seconds(3);
 constexpr size_t kMaxUnwrittenBytes = 16 << 20;
 // The log is in memory, so a receiver that is slower than the writes must not retain it without limit.
 constexpr uint64_t kMaxRetainedBytesPerUpload = 256 << 20;
-// A restore sets the round of the ballot to the Unix time in seconds. Otherwise, rounds count up from 0.
-constexpr paxos::Ballot kMinRestoredBallot = uint64_t{100'000'000} * (paxos::kMaxMemberId + 1);
 
 }  // namespace
 
@@ -61,6 +59,7 @@ void SnapshotExchange::send_chunk(MemberId receiver_id, const pb::TransferReques
   pb::PeerMessage message;
   if (chunk) {
     if (chunk->has_state()) upload.snapshot_history_bytes = count_history_bytes();
+    // A receiver of release 0.5 tells restores apart by this.
     if (has_state()) chunk->set_restored_pool_id(store_.get_state().restored_pool_id());
     upload.splitter.split_chunk(request, *chunk);
     *message.mutable_transfer_chunk() = std::move(*chunk);
@@ -118,9 +117,6 @@ void SnapshotExchange::start_download(MemberId sender_id) {
     const std::string_view module = store_.get_installed_reader().find_record(kModuleCodeKey).value_or("");
     download_ = {{store_.get_state(), random_() / 2 + 1, module}, sender_id, context_.now};
   }
-  // The current sender may have missed a restore.
-  if (!has_state() && get_last_ballot(sender_id) > get_last_ballot(download_->sender_id))
-    download_->sender_id = sender_id;
   download_->next_sender_id = sender_id;
   download_->activity_time = context_.now;
   backfill_.cancel_request();
@@ -133,12 +129,6 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
   download_->activity_time = download_->silence_start_time = context_.now;
 }
 
-uint64_t SnapshotExchange::get_origin_id(MemberId sender_id, const pb::TransferChunk& chunk) const {
-  if (chunk.restored_pool_id() != 0) return chunk.restored_pool_id();
-  // A restore by release 0.1 sets no `restored_pool_id`.
-  return get_last_ballot(sender_id) < kMinRestoredBallot ? 0 : UINT64_MAX;
-}
-
 std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(MemberId sender_id,
                                                                                   pb::TransferChunk chunk) {
   if (!download_) is_state_changed_ |= backfill_.handle_chunk(chunk);
@@ -147,14 +137,8 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
   download_->timer.record_chunk(context_.now, chunk.ByteSizeLong());
   download_->activity_time = context_.now;
   if (!is_complete) return std::nullopt;
-  // A sender that has lost its disk has no history, and must not be recorded as the origin of this one.
+  // A sender that has lost its disk has nothing to copy.
   if (chunk.has_state() && chunk.state().applied_index() == 0) {
-    download_.reset();
-    return std::nullopt;
-  }
-  // Without a state, the request has no chain hash by which the sender could detect another history.
-  if (!has_state() && !store_.try_record_import_origin(get_origin_id(sender_id, chunk))) {
-    superseding_ballot_ = get_last_ballot(download_->sender_id);
     download_.reset();
     return std::nullopt;
   }
@@ -198,9 +182,7 @@ void SnapshotExchange::replace_silent_sender() {
     return;
   download_->silent_sender_ids.insert(silent_id);
   const MemberId sender_id = select_sender(silent_id);
-  // A peer with an earlier ballot may have missed a restore.
-  if (sender_id == 0 || (!has_state() && get_last_ballot(sender_id) < get_last_ballot(silent_id)))
-    return download_->silent_sender_ids.clear();
+  if (sender_id == 0) return download_->silent_sender_ids.clear();
   spdlog::warn("snapshot_sender_replaced silent_id={} sender_id={}", silent_id, sender_id);
   download_->sender_id = download_->next_sender_id = sender_id;
   download_->sender_timeout *= 2;

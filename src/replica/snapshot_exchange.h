@@ -32,8 +32,6 @@ class SnapshotExchange {
   Result<pb::TransferChunk> finish_chunk(store::TransferSender& sender, const pb::TransferRequest& request) const;
   // The receivers of this member's snapshots will need the log after this index.
   paxos::LogIndex get_releasable_index() const;
-  // As paxos::Core::get_superseding_ballot(), for a sender of another history than the rows that were downloaded.
-  std::optional<paxos::Ballot> get_superseding_ballot() const { return superseding_ballot_; }
   bool is_receiving() const { return download_.has_value(); }
   // Whether a gap of the history has shrunk since the last call, so that the store's state must be written.
   bool take_state_change() { return std::exchange(is_state_changed_, false); }
@@ -62,9 +60,6 @@ class SnapshotExchange {
   };
 
   bool has_state() const { return store_.get_state().applied_index() > 0; }
-  paxos::Ballot get_last_ballot(MemberId peer_id) const { return context_.core.get_peer_status(peer_id).last_ballot; }
-  // Identifies the history of `chunk`. 0 stands for one without a restore.
-  uint64_t get_origin_id(MemberId sender_id, const pb::TransferChunk& chunk) const;
   // Returns `preferred_id` unless it has refused recently or was replaced as silent, and otherwise the most advanced
   // other peer, or 0.
   MemberId select_sender(MemberId preferred_id) const;
@@ -83,7 +78,6 @@ class SnapshotExchange {
   std::map<MemberId, Duration> refusal_times_;
   HistoryBackfill backfill_;  // Runs only between downloads.
   bool is_state_changed_ = false;
-  std::optional<paxos::Ballot> superseding_ballot_;
 };
 
 }  // namespace clustermap::replica

@@ -21,10 +21,6 @@ class StateStore {
   explicit StateStore(WriteBuffer& buffer);
   StateStore(const StateStore&) = delete;
 
-  // Call before importing rows into a store without a state. Returns false if it already has rows from a sender with
-  // another `origin_id`, which may be of another history.
-  bool try_record_import_origin(uint64_t origin_id);
-
   const pb::ReplicatedState& get_state() const { return state_; }
   pb::ReplicatedState& get_mutable_state() { return state_; }
   const History& get_history() const { return history_; }
@@ -57,7 +53,6 @@ class StateStore {
   void clear_unsealed_writes();
 
   WriteBuffer& buffer_;
-  std::optional<std::string> import_origin_;
   pb::ReplicatedState state_;
   History history_;
   EpochState sealed_;

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "gateway/commands/relay_release_check.h"
-#include "gateway/routes/routes.h"
+#include "gateway/routes/operations.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/revocation_record.h"
@@ -12,34 +12,11 @@
 namespace clustermap::gateway {
 namespace {
 
-constexpr size_t kMaxOperationBytes = 4096;
 constexpr size_t kMaxReasonBytes = 256;
 constexpr size_t kMaxDeniedKeyCount = 1024;
 constexpr MapSize kMinBudget{.record_count = 1000, .byte_count = 4 << 20};
 constexpr uint64_t kMaxBudgetLimit = uint64_t{1} << 40;
 constexpr MemberId kMaxMemberId = std::numeric_limits<MemberId>::max();
-
-[[noreturn]] void throw_invalid_field(const std::string& name, std::string_view requirement) {
-  throw Error{ErrorCode::kInvalidArgument, fmt::format("field '{}' {}", name, requirement), name};
-}
-
-// An empty body is an empty object.
-Json parse_fields(const std::string& body, std::set<std::string> permitted_names) {
-  if (body.empty()) return Json::object();
-  if (body.size() > kMaxOperationBytes) {
-    throw Error{ErrorCode::kBodyTooLarge,
-                fmt::format("the body of a cluster operation exceeds {} bytes", kMaxOperationBytes)};
-  }
-  const auto check_event = [&](int depth, Json::parse_event_t event, const Json& value) {
-    if (event == Json::parse_event_t::key && depth == 1 && permitted_names.erase(value) == 0) {
-      throw_invalid_field(value, "is unknown or repeated");
-    }
-    return true;
-  };
-  Json fields = Json::parse(body, check_event, false);
-  if (!fields.is_object()) throw Error{ErrorCode::kMalformedJson, "the request body must be a JSON object"};
-  return fields;
-}
 
 MemberId get_member_id(Json& fields, const std::string& name) {
   const Json& value = fields[name];
@@ -47,14 +24,6 @@ MemberId get_member_id(Json& fields, const std::string& name) {
     throw_invalid_field(name, fmt::format("must be an integer from 1 to {}", kMaxMemberId));
   }
   return value;
-}
-
-pb::Command make_operation(pb::Command::Kind kind, const Json& description, MemberId member_id) {
-  pb::Command command;
-  command.set_kind(kind);
-  command.set_description(description.dump());
-  command.set_member_id(member_id);
-  return command;
 }
 
 // Without `value`, the write deletes the record.
@@ -97,12 +66,6 @@ Status check_revocation_count(const RecordReader& records) {
                fmt::format("the deny list has the maximum of {} keys; delete those of expired certificates", count)};
 }
 
-bool get_switch(const Json& fields, const std::string& name) {
-  const Json value = fields.value(name, Json(false));
-  if (!value.is_boolean()) throw_invalid_field(name, "must be true or false");
-  return value;
-}
-
 // Returns 0 for an absent field.
 int64_t get_budget_limit(const Json& fields, const std::string& name, int64_t minimum) {
   if (!fields.contains(name)) return 0;
@@ -119,22 +82,6 @@ pb::MapBudget select_raised_limits(const Services& services, pb::MapBudget budge
   if (budget.max_records() <= current.max_records()) budget.clear_max_records();
   if (budget.max_bytes() <= current.max_bytes()) budget.clear_max_bytes();
   return budget;
-}
-
-// The retry of a command that has a result gets that result, even if its precondition no longer holds.
-void submit_if_permitted(Services& services, const ExchangePtr& exchange, const pb::Command& command,
-                         const Status& status) {
-  if (status) return submit_command(services, exchange, command);
-  if (!exchange->has_idempotency_key) return send_error(*exchange, status.error());
-  const std::string& principal = exchange->caller.principal;
-  services.history.send_lookup(principal, make_result_request(principal, exchange->request_id),
-                               [&services, exchange, command, status](const pb::ReplicaEvent& reply) {
-                                 if (reply.has_error() && !is_retryable(status.error().code)) {
-                                   return send_lookup_error(*exchange, reply.error(), status.error().message);
-                                 }
-                                 if (reply.results().results().empty()) return send_error(*exchange, status.error());
-                                 submit_command(services, exchange, command);
-                               });
 }
 
 void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {

@@ -94,11 +94,9 @@ pb::PaxosConfiguration select_seed_members(const NodeConfig& config,
   return configuration;
 }
 
-void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members,
-                    std::optional<MemberId> highest_removed_id) {
+void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members) {
   pb::RecordedMembers record;
   *record.mutable_members() = members.members();
-  if (highest_removed_id) record.set_highest_removed_id(*highest_removed_id);
   const std::filesystem::path file = get_members_file(config);
   const std::string contents = add_checksum(record.SerializeAsString());
   if (!std::filesystem::exists(file) || read_unless_unreadable(file) != contents) os::write_file(file, contents);

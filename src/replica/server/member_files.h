@@ -16,7 +16,6 @@ std::optional<pb::RecordedMembers> read_recorded_members(const NodeConfig& confi
 // Returns the members to recover from: `recorded_members`, with the later changes that the configuration file shows.
 pb::PaxosConfiguration select_seed_members(const NodeConfig& config,
                                            const std::optional<pb::RecordedMembers>& recorded_members);
-void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members,
-                    std::optional<MemberId> highest_removed_id = std::nullopt);
+void record_members(const NodeConfig& config, const pb::PaxosConfiguration& members);
 
 }  // namespace clustermap::replica

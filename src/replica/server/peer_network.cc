@@ -33,8 +33,10 @@ void PeerNetwork::connect_to_peers(const std::vector<pb::PaxosMember>& peers) {
 void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoint) {
   Peer& peer = peers_[peer_id];
   peer.outbound = net::connect_tls(loop_, tls_context_, endpoint);
+  peer.outbound_stamp.Clear();
   peer.outbound->start({
-      .on_frame = [this, peer_id](std::string_view payload) { handle_frame(peer_id, payload); },
+      .on_frame = [this, peer_id,
+                   &peer](std::string_view payload) { handle_frame(peer_id, peer.outbound_stamp, payload); },
       .on_close = [this, peer_id](const std::string& reason) { close_outbound(peer_id, reason, kReconnectDelay); },
       .on_open =
           [this, peer_id, &peer] {
@@ -47,6 +49,7 @@ void PeerNetwork::connect_to_peer(MemberId peer_id, const net::Endpoint& endpoin
             }
             peer.is_outbound_open = true;
             peer.outbound->send_message(make_hello(config_.cluster_id, pb::ROLE_REPLICA));
+            send_stamp(*peer.outbound);
             send_denied_keys(*peer.outbound);
           },
       .on_partial_frame = [this, peer_id] { handlers_.on_partial_message(peer_id); },
@@ -70,6 +73,22 @@ void PeerNetwork::send_denied_keys(net::Connection& connection) const {
   if (message.has_denied_keys()) connection.send_message(message);
 }
 
+void PeerNetwork::send_stamp(net::Connection& connection) const {
+  if (guard_.get_stamp().generation().empty()) return;
+  pb::PeerMessage message;
+  *message.mutable_generation_stamp() = guard_.get_stamp();
+  connection.send_message(message);
+}
+
+void PeerNetwork::announce_stamp() {
+  if (announced_generation_ == guard_.get_stamp().generation()) return;
+  announced_generation_ = guard_.get_stamp().generation();
+  for (const auto& [peer_id, peer] : peers_) {
+    if (peer.is_outbound_open) send_stamp(*peer.outbound);
+    if (peer.inbound) send_stamp(*peer.inbound->connection);
+  }
+}
+
 void PeerNetwork::handle_disconnection(MemberId peer_id) {
   peers_[peer_id].denied_keys.Clear();
   handlers_.on_disconnection(peer_id);
@@ -78,11 +97,16 @@ void PeerNetwork::handle_disconnection(MemberId peer_id) {
 void PeerNetwork::adopt_channel(std::unique_ptr<Channel> channel) {
   const MemberId peer_id = parse_member_name(channel->connection->get_peer_name());
   if (!check_peer(peer_id, channel->connection->get_peer())) return;
+  send_stamp(*channel->connection);
   send_denied_keys(*channel->connection);
-  channel->on_frame = [this, peer_id](std::string_view payload) { handle_frame(peer_id, payload); };
+  Peer& peer = peers_[peer_id];
+  peer.inbound_stamp.Clear();
+  channel->on_frame = [this, peer_id, &peer](std::string_view payload) {
+    handle_frame(peer_id, peer.inbound_stamp, payload);
+  };
   channel->on_close = [this, peer_id] { close_inbound(peer_id); };
   channel->on_partial_frame = [this, peer_id] { handlers_.on_partial_message(peer_id); };
-  peers_[peer_id].inbound = std::move(channel);
+  peer.inbound = std::move(channel);
 }
 
 void PeerNetwork::close_revoked_connections() {
@@ -112,7 +136,7 @@ void PeerNetwork::close_inbound(MemberId peer_id) {
   if (!peer.is_outbound_open) handle_disconnection(peer_id);
 }
 
-void PeerNetwork::handle_frame(MemberId peer_id, std::string_view payload) {
+void PeerNetwork::handle_frame(MemberId peer_id, pb::GenerationStamp& stamp, std::string_view payload) {
   pb::PeerMessage message;
   if (!parse_message(payload, message)) {
     close_outbound(peer_id, "it sent a malformed PeerMessage", kRefusedReconnectDelay);
@@ -124,8 +148,11 @@ void PeerNetwork::handle_frame(MemberId peer_id, std::string_view payload) {
     peers_[peer_id].denied_keys = message.denied_keys();
     close_revoked_connections();
   } else {
+    if (message.has_generation_stamp()) stamp = message.generation_stamp();
     if (message.has_status()) check_capabilities(peer_id, *message.mutable_status());
-    if (!peers_[peer_id].lacks_capabilities) handlers_.on_message(peer_id, std::move(message));
+    if (peers_[peer_id].lacks_capabilities || !guard_.admit_message(peer_id, stamp, message)) return;
+    announce_stamp();
+    handlers_.on_message(peer_id, std::move(message));
   }
 }
 

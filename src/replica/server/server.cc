@@ -7,6 +7,7 @@
 
 #include "base/generation.h"
 #include "replica/server/member_files.h"
+#include "replica/server/start_permit.h"
 
 namespace clustermap::replica {
 namespace {
@@ -33,26 +34,24 @@ std::string describe_free_space(const std::filesystem::path& directory, uint64_t
 Server::Server(const NodeConfig& config, NodeOptions options)
     : config_(config),
       busy_poll_time_(options.settings.busy_poll_time),
-      may_bootstrap_(!options.bootstrap_writes.writes().empty()),
       tls_context_(config.tls, net::TlsContext::Mode::kVerifyPeer),
       database_(get_data_directory(config), make_database_handlers()),
       node_(add_disk_verdict(std::move(options), database_), database_, *this),
       worker_(loop_, config.module_directory, make_worker_handlers()),
-      peers_(loop_, tls_context_, config, make_peer_handlers()),
+      peers_(loop_, tls_context_, config, node_.get_generation_guard(), make_peer_handlers()),
       roles_(
           loop_, config.member_id, node_, peers_, std::bind_front(&Server::submit_commands, this),
           [this] { schedule_flush(); }, [this] { publish_status_if_reconfigured(); }),
       listener_(loop_, tls_context_, config, check_peer_, std::bind_front(&Server::adopt_channel, this)) {}
 
-Server::Exit Server::run_event_loop(paxos::Ballot superseding_ballot) {
-  node_.prefer_history(superseding_ballot);
+Server::Exit Server::run_event_loop() {
   spdlog::info("replica_started epoch={} applied_index={} suspect={}", node_.get_published_state().epoch,
                node_.get_store().get_state().applied_index(), node_.is_suspect());
   for (const int signal_number : {SIGTERM, SIGINT}) loop_.handle_signal(signal_number, [this] { begin_shutdown(); });
   tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   handle_tick();
   loop_.run();
-  return shutdown_deadline_ ? Exit::kTerminated : Exit::kDiskWritable;
+  return shutdown_deadline_ ? Exit::kTerminated : Exit::kRestart;
 }
 
 store::DiskDatabase::Handlers Server::make_database_handlers() {
@@ -161,11 +160,13 @@ void Server::schedule_flush() {
 
 void Server::flush_node() {
   is_flush_scheduled_ = false;
-  if (const auto ballot = node_.get_superseding_ballot()) throw SupersededHistoryError(*ballot);
+  if (get_superseding_stamp()) return loop_.stop();
   const auto elapsed_time = std::chrono::duration_cast<Duration>(net::Clock::now() - node_time_);
   node_time_ += elapsed_time;
   node_.advance_time(elapsed_time);
   node_.flush_effects();
+  peers_.announce_stamp();
+  if (!is_start_permit_consumed_ && node_.get_store().get_installed_epoch() > 0) consume_start_permit();
   published_epoch_file_.drop_synced_deltas();
   if (revocations_.get_recorded_index() < token_file_gate_.get_required_index() &&
       revocations_.get_write_error().empty())
@@ -216,6 +217,17 @@ void Server::handle_tick() {
   if ((!awaits_successor && !node_.has_open_submissions() && token_file_gate_.is_idle()) ||
       net::Clock::now() >= *shutdown_deadline_)
     loop_.stop();
+}
+
+bool Server::has_start_permit() {
+  return replica::has_start_permit(config_.file.parent_path(), net::get_unix_time_ms());
+}
+
+void Server::consume_start_permit() try {
+  is_start_permit_consumed_ = true;
+  replica::consume_start_permit(config_.file.parent_path());
+} catch (const std::system_error& error) {
+  spdlog::error("start_permit_not_deleted error={}", error.what());
 }
 
 void Server::begin_shutdown() {
@@ -294,15 +306,10 @@ void Server::record_configuration() try {
     members_write_.get();
   }
   const pb::PaxosConfiguration& configuration = node_.get_core().get_configuration();
-  const auto& removed_ids = node_.get_store().get_state().removed_member_ids();
-  const MemberId highest_removed_id = removed_ids.empty() ? 0 : std::ranges::max(removed_ids);
-  const std::string record = store::encode_number(highest_removed_id) + configuration.SerializeAsString();
+  const std::string record = configuration.SerializeAsString();
   if (std::exchange(recorded_configuration_, record) == record) return;
-  members_write_ =
-      std::async(std::launch::async, record_members, std::cref(config_), configuration, highest_removed_id);
-  // Without the file, a cluster that loses its disks would bootstrap again. A later write precedes the next status
-  // unless the disk stalls.
-  if (std::exchange(may_bootstrap_, false)) members_write_.wait();
+  members_write_ = std::async(std::launch::async, record_members, std::cref(config_), configuration);
+  // The write precedes the next status unless the disk stalls.
   members_write_.wait_for(kMembersWriteTimeout);
 } catch (const std::system_error& error) {
   recorded_configuration_.clear();

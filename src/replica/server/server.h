@@ -12,29 +12,23 @@
 
 namespace clustermap::replica {
 
-// The store was empty, and has since been filled from a history that the member must not join.
-struct SupersededHistoryError : std::exception {
-  explicit SupersededHistoryError(paxos::Ballot ballot) : superseding_ballot(ballot) {}
-
-  paxos::Ballot superseding_ballot;
-};
-
 // Connects a Node to the disk, the worker, the peers, the roles and the clock.
 class Server final : private Host {
  public:
   enum class Exit : uint8_t {
     kTerminated,
-    kDiskWritable,  // The store had failed and must be opened again, by a new Server.
+    kRestart,  // The store had failed, or get_superseding_stamp() is present. A new Server must follow.
   };
 
   // The constructor and run_event_loop() throw store::CorruptionError if they find the store damaged.
   Server(const NodeConfig& config, NodeOptions options);
-  // Also throws SupersededHistoryError, whose ballot is the `superseding_ballot` for the next Server.
-  Exit run_event_loop(paxos::Ballot superseding_ballot);
+  Exit run_event_loop();
+  const auto& get_superseding_stamp() const { return node_.get_generation_guard().get_superseding_stamp(); }
 
  private:
   int64_t get_unix_time_ms() override { return net::get_unix_time_ms(); }
   std::string get_key_sha256() override { return tls_context_.get_own_identity().key_sha256; }
+  bool has_start_permit() override;
   void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override;
   void flush_output() override { loop_.flush_connections(); }
   void read_history(const store::History& /*history*/, const HistoryReader& reader,
@@ -72,11 +66,11 @@ class Server final : private Host {
   void publish_status_if_reconfigured();
   void publish_status();
   void record_configuration();
+  void consume_start_permit();
   void begin_shutdown();
 
   const NodeConfig& config_;
   const Duration busy_poll_time_;
-  bool may_bootstrap_;  // members.bin has not been written yet.
   net::EventLoop loop_;
   net::TlsContext tls_context_;
   store::DiskDatabase database_;
@@ -98,6 +92,7 @@ class Server final : private Host {
 
   bool is_flush_scheduled_ = false;
   bool is_polling_ = false;
+  bool is_start_permit_consumed_ = false;
   uint64_t checked_access_version_ = 0;  // Open connections were checked against the revocations up to here.
   net::Clock::time_point poll_deadline_;
   net::Clock::time_point node_time_ = net::Clock::now();
