@@ -5,6 +5,7 @@
 #include <csignal>
 #include <random>
 
+#include "base/generation.h"
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
 #include "controller/liveness_tracker.h"
@@ -139,7 +140,8 @@ class Controller {
     const auto tick_duration = tick_time - std::exchange(last_tick_time_, tick_time);
     if (!replica_.is_stale()) service_time_ += std::min<net::Clock::duration>(tick_duration, kMaxTickDuration);
     const ServiceTime now = get_service_time();
-    const bool is_leader = is_leading();
+    // No daemon is admitted while the generation is restoring, so its silence means nothing.
+    const bool is_leader = is_leading() && !is_restoring(replica_.get_state().records);
     if (!is_leader) {
       leadership_start_time_ = os::BootClock::now();
       relay_clocks_.clear_unclocked_relays();

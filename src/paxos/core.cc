@@ -46,21 +46,10 @@ bool Core::check_history(MemberId sender_id, const pb::PaxosMessage& message) {
   if (!message.has_conflict() && !context_.acceptor.contradicts_chosen_entry(message)) return true;
   context_.peers[sender_id] = {.has_conflicting_history = true};
   context_.failure_detector.record_disconnection(sender_id);
-  if (may_discard_log() && message.commit_position().ballot() > context_.get_log().get_last_position().ballot())
-    superseding_ballot_ = message.commit_position().ballot();
   // The side that has a leader keeps serving; the other halts with its data untouched.
   if (!message.has_conflict()) context_.queue_message(sender_id).mutable_conflict()->set_has_leader(has_quorum());
   if (!has_quorum() && (message.has_accept() || message.conflict().has_leader())) halt(sender_id);
   return false;
-}
-
-bool Core::may_discard_log() const {
-  const auto is_voting = [this](MemberId voter_id) {
-    const PeerStatus status = get_peer_status(voter_id);
-    return status.is_reachable && !status.is_recovering;
-  };
-  return context_.acceptor.has_only_fetched_entries() && get_commit_index() > 0 &&
-         !has_majority(get_configuration(), is_voting);
 }
 
 void Core::halt(MemberId peer_id) {
@@ -389,8 +378,8 @@ PeerStatus Core::get_peer_status(MemberId peer_id) const {
     return {.last_index = get_last_index(), .durable_index = context_.acceptor.get_durable_index()};
   const auto peer = context_.peers.find(peer_id);
   if (peer == context_.peers.end()) return {};
-  return {context_.is_reachable(peer_id),     peer->second.is_recovering, peer->second.has_conflicting_history,
-          peer->second.last_position.index(), peer->second.durable_index, peer->second.last_position.ballot()};
+  return {context_.is_reachable(peer_id), peer->second.is_recovering, peer->second.has_conflicting_history,
+          peer->second.last_position.index(), peer->second.durable_index};
 }
 
 }  // namespace clustermap::paxos

@@ -112,11 +112,6 @@ class Core {
   bool is_suspect() const { return !context_.acceptor.is_intact(); }
   // A majority of the voters lacks synced writes, so chosen entries may be lost. No recovery ends while this holds.
   bool has_majority_lost_data() const;
-  // Present once a peer has shown the history of a later restore than the one that this member is copying into an empty
-  // store. The host should then start again with an empty store, and pass the ballot to prefer_history().
-  std::optional<Ballot> get_superseding_ballot() const { return superseding_ballot_; }
-  // See LogFetcher::prefer_history().
-  void prefer_history(Ballot min_ballot) { log_fetcher_.prefer_history(min_ballot); }
   // The store was empty, and this member has not voted since.
   bool has_only_fetched_entries() const { return context_.acceptor.has_only_fetched_entries(); }
   // Why the role is kHalted.
@@ -155,8 +150,6 @@ class Core {
   // There is no leader, or this member is in phase 1 of a renewal.
   bool lacks_active_leader() const { return get_leader_id() == 0 || get_state() == State::kCandidate; }
   void restart_recovery();
-  // The log is only a copy, of a history that has no reachable majority of voting members.
-  bool may_discard_log() const;
   void halt(MemberId peer_id);
   // Sends the role's due messages and makes the transitions that have become possible.
   void advance_role();
@@ -171,7 +164,6 @@ class Core {
   LogIndex delivered_index_;
   std::variant<Recovery, Follower, Candidate, Leader, Halted> state_;  // In the order of State.
   std::string halt_reason_;
-  std::optional<Ballot> superseding_ballot_;
 };
 
 }  // namespace clustermap::paxos

@@ -10,8 +10,6 @@ namespace {
 // queue.
 constexpr Duration kMinPartialReplyTimeout = std::chrono::seconds(3);
 constexpr Duration kMaxPartialReplyTimeout = std::chrono::seconds(8);
-// The preferred history may itself be abandoned.
-constexpr Duration kPreferredHistoryTimeout = std::chrono::seconds(10);
 // A probe succeeds only at a higher rate than that of a slow segment of 1 MiB.
 constexpr Duration kSlowSegmentTime = std::chrono::seconds(4);
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(500);
@@ -81,7 +79,6 @@ void LogFetcher::request_segment() {
       source_id_ = peer_id;
     }
   }
-  if (best_position.ballot() < min_ballot_ && context_.now < kPreferredHistoryTimeout) source_id_ = 0;
   if (source_id_ == 0) return;
   request_time_ = segment_start_time_ = last_fetch_time_ = context_.now;
   // The window that ends after a repeated request may be the reply to the first one.

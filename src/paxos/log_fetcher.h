@@ -11,8 +11,6 @@ class LogFetcher {
  public:
   explicit LogFetcher(Context& context) : context_(context) {}
 
-  // For the first seconds after the start, fetches no log that ends before `min_ballot`.
-  void prefer_history(Ballot min_ballot) { min_ballot_ = min_ballot; }
   // Sends a Fetch if a reachable peer is ahead and no request is outstanding.
   void request_segment();
   void handle_fetch(MemberId sender_id, const pb::PaxosMessage& message);
@@ -38,7 +36,6 @@ class LogFetcher {
   void resize_window();
 
   Context& context_;
-  Ballot min_ballot_ = 0;
   MemberId source_id_ = 0;
   Duration request_time_ = kDistantPast;
   bool is_window_expected_ = false;

@@ -139,7 +139,6 @@ struct PeerStatus {
   bool has_conflicting_history = false;  // It has chosen other entries; its messages are ignored.
   LogIndex last_index = 0;
   LogIndex durable_index = 0;  // Of its last vote.
-  Ballot last_ballot = 0;      // Of the entry at `last_index`.
 };
 
 }  // namespace clustermap::paxos

@@ -128,7 +128,7 @@ void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
     case pb::PeerMessage::kTransferRefusal:
       return snapshots_.handle_refusal(sender_id);
     case pb::PeerMessage::kTransferChunk:
-      if (auto completion = snapshots_.handle_chunk(sender_id, std::move(*message.mutable_transfer_chunk()))) {
+      if (auto completion = snapshots_.handle_chunk(std::move(*message.mutable_transfer_chunk()))) {
         install_snapshot(std::move(*completion));
       }
       return;

@@ -129,8 +129,7 @@ void SnapshotExchange::handle_partial_message(MemberId sender_id) {
   download_->activity_time = download_->silence_start_time = context_.now;
 }
 
-std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(MemberId sender_id,
-                                                                                  pb::TransferChunk chunk) {
+std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chunk(pb::TransferChunk chunk) {
   if (!download_) is_state_changed_ |= backfill_.handle_chunk(chunk);
   if (!download_ || !download_->receiver.is_expected(chunk)) return std::nullopt;
   const bool is_complete = download_->assembler.assemble_chunk(chunk);

@@ -24,7 +24,7 @@ class SnapshotExchange {
   void handle_refusal(MemberId sender_id);
   void handle_partial_message(MemberId sender_id);
   // Returns the snapshot after its last chunk.
-  std::optional<store::TransferReceiver::Completion> handle_chunk(MemberId sender_id, pb::TransferChunk chunk);
+  std::optional<store::TransferReceiver::Completion> handle_chunk(pb::TransferChunk chunk);
   // Requests the next chunk and ends idle transfers. `unwritten_bytes` is the backlog of this member's disk.
   void continue_transfers(size_t unwritten_bytes, bool is_publication_backlogged);
 
