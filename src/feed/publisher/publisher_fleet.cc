@@ -1,6 +1,7 @@
 // The methods of Publisher that tell which relays and agents of its subtree work. See docs/monitoring.md.
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
+
+#include <unordered_set>
 
 #include "feed/name_hash.h"
 #include "feed/publisher/publisher.h"
@@ -81,7 +82,7 @@ std::vector<uint64_t> Publisher::list_fresh_agents() const {
 }
 
 std::vector<uint32_t> Publisher::list_connected_daemons(std::span<const uint64_t> fresh_agent_hashes) const {
-  const absl::flat_hash_set<uint64_t> agent_hashes(fresh_agent_hashes.begin(), fresh_agent_hashes.end());
+  const std::unordered_set<uint64_t> agent_hashes(fresh_agent_hashes.begin(), fresh_agent_hashes.end());
   std::vector<uint32_t> ids;
   sessions_.visit_daemons([&, now = context_.host.get_time()](const SessionRecord& daemon) {
     if (daemon.downstream->is_silent(now)) return;
