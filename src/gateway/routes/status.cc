@@ -68,6 +68,8 @@ Json describe_status(const Services& services, const Exchange& exchange) {
   const auto warnings = is_authenticated ? services.health.get_warnings() : services.health.get_replica_warnings();
   body.update(describe_warnings("health", warnings, exchange));
   body["restart_counts"] = get_restart_counts(services);
+  body["generation"] = describe_generation(
+      services.has_records() ? read_generation(services.replica.get_state().records) : Generation());
   body["ballot"] = status.ballot();
   if (is_authenticated) body["cluster_id"] = services.config.cluster_id;
   return body;
