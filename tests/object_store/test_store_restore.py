@@ -6,6 +6,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
+from object_store.restores import restore_map, resume_io, save_backup
 from object_store.store import POOL_NAME, Client, Daemon, Store
 
 
@@ -13,24 +14,6 @@ from object_store.store import POOL_NAME, Client, Daemon, Store
 def store(create_cluster):
     with Store(create_cluster(member_count=1)) as store:
         yield store
-
-
-def save_backup(store):
-    backup_file = store.cluster.directory / "map.backup"
-    store.cluster.run_program("backup", "save", "--config", store.cluster.members[0].config_file, backup_file)
-    return backup_file
-
-
-def restore_map(store, backup_file):
-    member = store.cluster.members[0]
-    member.kill()
-    shutil.rmtree(member.data_directory)
-    store.cluster.run_program("backup", "restore", "--config", member.config_file, "--file", backup_file)
-    store.cluster.start()
-
-
-def resume_io(store):
-    store.client = Client(store, store.apply_command("flag.unset", flag="pause", scope="cluster"))
 
 
 def stop_daemons(store, daemons):
