@@ -46,7 +46,7 @@ void send_answer(const Exchange& exchange, const pb::SubmitAnswer& answer) {
         make_error_response(exchange, get_refusal_status(answer.refused()), answer.refused()));
   }
   const pb::CommandResult& result = answer.result();
-  Response response = answer.has_result() ? make_json_response(describe_result(result), result.has_error() ? 409 : 200)
+  Response response = answer.has_result() ? make_result_response(result, result.has_error() ? 409 : 200)
                                           : make_error_response(exchange, 504, answer.unknown());
   response.is_outcome = true;
   exchange.send_response(std::move(response));

@@ -242,10 +242,10 @@ def test_a_fence_refuses_an_instance_at_an_agent_and_a_relay_below_a_member(crea
             wait_until(lambda: b"fenced of client" in host.agent.log_file.read_bytes(), "the agent's refusal")
             assert fenced_reader.get_epoch() == 0
 
-        with contextlib.closing(send_hello(cluster, relay.subscriber_port, credentials, instance_id="fenced")) as link:
+        with contextlib.closing(send_hello(cluster, relay.port, credentials, instance_id="fenced")) as link:
             refusal = expect_event(link, "disconnect")
             assert refusal.code == "unavailable" and "is blocklisted" in refusal.message
-        with contextlib.closing(send_hello(cluster, relay.subscriber_port, credentials, instance_id="valid")) as link:
+        with contextlib.closing(send_hello(cluster, relay.port, credentials, instance_id="valid")) as link:
             expect_event(link, "heartbeat")
 
 
