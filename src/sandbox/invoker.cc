@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "base/generation.h"
 #include "compat/checkpoint_start.h"
 #include "map/access.h"
 #include "map/keys.h"
@@ -66,6 +67,18 @@ Outcome run_write_set(const SpeculativeRecords& records, const pb::Command& comm
   Outcome result;
   writes.take_changes(records, *result.mutable_writes());
   return result;
+}
+
+Outcome finish_restore(const SpeculativeRecords& records, const pb::Command& command) {
+  if (!records.find_record(kRestoringKey))
+    return make_error_result(Outcome::CONFLICT, {ErrorCode::kFailedPrecondition, "no restore is in progress"});
+  Outcome result = run_write_set(records, command);
+  const auto is_permitted = [](const pb::Write& write) {
+    return write.key() == kRestoringKey || write.key() == kRestoreStateKey;
+  };
+  if (std::ranges::all_of(result.writes(), is_permitted)) return result;
+  return make_error_result(Outcome::INVALID,
+                           {ErrorCode::kInvalid, "restore.finish may write only the restore's state"});
 }
 
 // The version of a record is the index of the command that wrote it, which the gateway cannot know in advance.
@@ -139,6 +152,8 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
       case pb::Command::REMOVE_MEMBER:
       case pb::Command::REPAIR:
         return run_write_set(records, invocation.command());
+      case pb::Command::FINISH_RESTORE:
+        return finish_restore(records, invocation.command());
       case pb::Command::TRANSFER_LEADER:
         return Outcome();
       default:

@@ -145,7 +145,7 @@ void handle_finish_restore(Services& services, const ExchangePtr& exchange) {
   Json description{{"type", "restore.finish"}};
   description.update(fields);
   const auto submit_plan = [&services, exchange, description](const Result<pb::WriteSet>& plan) {
-    pb::Command command = make_operation(pb::Command::REPAIR, description, 0);
+    pb::Command command = make_operation(pb::Command::FINISH_RESTORE, description, 0);
     if (plan) command.set_body(plan->SerializeAsString());
     submit_if_permitted(services, exchange, command, plan ? Status() : plan.error());
   };
