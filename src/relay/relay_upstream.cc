@@ -211,6 +211,12 @@ void RelayUpstream::report_agent_statuses(const pb::AgentStatuses& statuses) {
   open_batch().add_agent_statuses(statuses);
 }
 
+void RelayUpstream::report_claims(const pb::ClaimReport& report) {
+  pb::SubscriberRequest request;
+  *request.mutable_claims() = report;
+  session_.send_request(std::move(request));
+}
+
 void RelayUpstream::report_metrics() {
   open_batch().add_metrics(publisher_.collect_metrics());
   open_batch().add_fleet_status(publisher_.collect_fleet_status());

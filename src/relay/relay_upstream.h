@@ -27,6 +27,7 @@ class RelayUpstream final : public feed::Upstream, private client::SessionListen
   void report_held_epoch(const feed::SessionRecord& daemon) override;
   void report_detachment(const feed::SessionRecord& session) override;
   void report_daemon_delays(const pb::DaemonDelays& delays) override;
+  void report_claims(const pb::ClaimReport& report) override;
   void report_agent_statuses(const pb::AgentStatuses& statuses) override;
   void request_agent_credential(const pb::AgentKey& key) override { open_batch().add_credential_request(key); }
   void forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) override;

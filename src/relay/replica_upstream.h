@@ -30,6 +30,10 @@ class ReplicaUpstream final : public feed::Upstream {
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
   void report_detachment(const feed::SessionRecord& session) override { report_instance(session.identity); }
   void report_daemon_delays(const pb::DaemonDelays& delays) override;
+  bool is_listening() const override { return !replica_.get_status().listening_member_ids().empty(); }
+  void report_claims(const pb::ClaimReport& report) override {
+    replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_REPLICA, report);
+  }
   void report_agent_statuses(const pb::AgentStatuses& statuses) override;
   void forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) override;
 

@@ -227,6 +227,17 @@ class Client(Transport):
         body = {"force": True} if force else None
         return cast(Result, self.send_write("DELETE", f"/v1/members/{member_id}", body, request_id))
 
+    def list_claims(self) -> responses.Claims:
+        return cast(responses.Claims, self.read_json("/v1/claims"))
+
+    def overrule_claims(self, subscriber: str) -> responses.Claims:
+        """Makes the members ignore the claims of `subscriber`, such as "daemon:7". Needs no quorum."""
+        return cast(responses.Claims, self.send_write("POST", "/v1/claims/overrule", {"subscriber": subscriber}))
+
+    def resume_recovery(self) -> responses.Claims:
+        """Declares that the members in `listening_member_ids` were not rolled back. Needs no quorum."""
+        return cast(responses.Claims, self.send_write("POST", "/v1/recovery/resume"))
+
     def list_revocations(self) -> Page[responses.Revocation]:
         return cast(Page[responses.Revocation], self.read_list("/v1/revocations"))
 

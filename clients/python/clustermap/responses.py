@@ -532,6 +532,21 @@ class Restore(State):
     next_command: str | None
 
 
+class Claim(TypedDict):
+    subscriber: str
+    epoch: int
+    hash: str
+    forwarders: list[str]
+
+
+class Claims(TypedDict):
+    member_id: int
+    epoch: int
+    items: list[Claim]
+    overruled_subscribers: list[str]
+    listening_member_ids: list[int]
+
+
 class Budget(State):
     records: int
     max_records: int

@@ -66,7 +66,8 @@ void Publisher::add_downstream(Downstream& downstream) {
 
   pb::RelayEvent event;
   pb::RelayEvent::Greeting& greeting = *event.mutable_greeting();
-  greeting.set_stale(is_stale());
+  // A subscriber that is ahead sends no hello to a stale relay while it has another, and so would make no claim.
+  greeting.set_stale(is_stale() && !context_.upstream.is_listening());
   greeting.set_protocol_version(kSubscriberProtocolVersion);
   greeting.set_member_id(context_.upstream.get_member_id());
   greeting.set_epoch(history_.get_newest_epoch());
@@ -100,6 +101,8 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
     return Error{ErrorCode::kMalformed, "a request was sent before a heartbeat accepted the hello"};
   }
   if (request.has_confirmation_request()) return request_confirmation(downstream, request.confirmation_request());
+  if (request.has_claims() && downstream.identity.kind == Kind::kRelay)
+    claims_.add_report(downstream.identity, request.claims());
   if (request.has_get_past_epoch()) return past_epochs_.request_epoch(downstream, request.get_past_epoch());
   if (request.has_get_history()) return past_epochs_.request_history(downstream, request.get_history());
   if (request.has_access_query()) return handle_access_query(downstream, request.access_query());
@@ -126,6 +129,7 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   const Result<pb::SubscriberHello> hello = authenticate_hello(context_, request, downstream);
   if (!hello) return hello.error();
   if (is_restoring_) return record_hello_position(downstream, *hello);
+  record_position(downstream, hello->position());
   downstream.phase = Phase::kAuthorizing;
   downstream.hello_time = downstream.confirmation_request_time = context_.host.get_time();
   downstream.nonce = hello->nonce();
@@ -141,6 +145,11 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   pending_admissions_.push_back({downstream.id, downstream.hello_time});
   context_.upstream.wait_for_read_barrier(std::bind_front(&Publisher::finish_admission, this, downstream.id));
   return {};
+}
+
+void Publisher::record_position(const Downstream& downstream, const pb::MapPosition& position) {
+  if (claims_.is_claim(downstream.identity, position) && authorize_downstream(downstream))
+    claims_.add_position(downstream.identity, position);
 }
 
 void Publisher::finish_admission(DownstreamId id) {
@@ -160,9 +169,10 @@ Status Publisher::admit_downstream(Downstream& downstream) {
                  fmt::format("the relay {}, and in its epoch {}", cause, status.error().message)};
   }
   if (Status status = check_withheld_access(withheld_state, downstream.identity); !status) return status;
-  // A subscriber without a map may have seen the lost epoch before its restart.
-  if (downstream.sent_epoch == 0 && history_.get_newest_epoch() < context_.upstream.get_lost_epoch()) {
-    return Error{ErrorCode::kUnavailable, fmt::format("the member has lost epoch {} in a crash, and needs a quorum",
+  // The subscriber may have seen the lost epoch before its restart. One that would be sent nothing may stay.
+  if (const EpochNumber epoch = history_.get_newest_epoch();
+      epoch < context_.upstream.get_lost_epoch() && downstream.sent_epoch < epoch) {
+    return Error{ErrorCode::kUnavailable, fmt::format("the member has lost epoch {}, and serves no older one",
                                                       context_.upstream.get_lost_epoch())};
   }
   if (index_.get_size() >= context_.settings.max_subscribers) {
@@ -223,6 +233,7 @@ void Publisher::accept_request(Downstream& downstream) {
 
 Status Publisher::request_confirmation(Downstream& downstream, const pb::ConfirmationRequest& request) {
   const TimePoint now = context_.host.get_time();
+  if (request.has_position()) record_position(downstream, request.position());
   if (downstream.clock.has_reading())
     downstream.clock.add_reading(request.nonce(), decode_clock_reading(request.min_relay_clock_ns()), now);
   if (!request.barrier()) {
@@ -358,6 +369,7 @@ void Publisher::run_slice() {
     if (authorize_downstream(*downstream)) finish_admission(pending.id);
   }
   history_loader_.resume_loading(now);
+  claims_.report_claims(now);
   if (now >= periodic_check_time_) run_periodic_checks(now);
   distributor_.run_slice();
   delivery_reporter_.report_daemon_delays(now);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "feed/publisher/claim_collector.h"
 #include "feed/publisher/credential_service.h"
 #include "feed/publisher/delivery_reporter.h"
 #include "feed/publisher/history_loader.h"
@@ -25,6 +26,7 @@ class Publisher {
   // The host then closes the connection before its handshake.
   bool declines_probe(const RelayProbe& probe) const {
     if (refusal_ || is_restoring_) return !is_restoring_;
+    if (context_.upstream.is_listening()) return history_.get_newest_epoch() == probe.epoch;
     return is_stale() ? history_.get_newest_epoch() <= probe.epoch
                       : probe.needs_overdue_epoch && frames_.find_overdue_epoch() <= probe.epoch;
   }
@@ -101,6 +103,7 @@ class Publisher {
   void restart_history(bool loads_history);
   void enforce_access(const std::vector<Downstream*>& downstreams);
   void update_refusal();
+  void record_position(const Downstream& downstream, const pb::MapPosition& position);
   void update_restoring_state();
   Status record_hello_position(Downstream& downstream, const pb::SubscriberHello& hello);
   Status handle_positions(const Downstream& downstream, const pb::PositionReport& report);
@@ -132,6 +135,7 @@ class Publisher {
   SessionTable sessions_;
   CredentialService credentials_{context_, index_, distributor_};
   DeliveryReporter delivery_reporter_{context_, index_, distributor_};
+  ClaimCollector claims_{context_, history_};
   PositionCollector positions_{context_};
   bool is_restoring_ = false;  // While it is set, no downstream is admitted.
   TimePoint position_request_time_;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "feed/publisher/downstream.h"
+#include "protocol/claims.pb.h"
 #include "protocol/epoch.pb.h"
 #include "records/epoch_state.h"
 
@@ -26,7 +27,9 @@ class Upstream {
   virtual const EpochState* get_withheld_state() const { return nullptr; }
   // Whether a read barrier that started at `start_time` can still add to get_state() or get_withheld_state().
   virtual bool expects_read_barrier(TimePoint /*start_time*/) const { return !is_stale(); }
-  // An epoch that this node has offered before a crash and then lost, or 0.
+  // A member waits for the claims of subscribers before it votes.
+  virtual bool is_listening() const { return false; }
+  // An epoch that a subscriber is known to have held, and that this node has lost; or 0.
   virtual EpochNumber get_lost_epoch() const { return 0; }
   // The member at the top of the tree, or 0 if it is unknown.
   virtual MemberId get_member_id() const = 0;
@@ -45,6 +48,7 @@ class Upstream {
   virtual void report_detachment(const SessionRecord& session) = 0;
   virtual void forward_notice(const SessionRecord& daemon, const pb::DaemonNotice& notice) = 0;
   virtual void report_daemon_delays(const pb::DaemonDelays& delays) = 0;
+  virtual void report_claims(const pb::ClaimReport& /*report*/) {}
   virtual void report_agent_statuses(const pb::AgentStatuses& statuses) = 0;
   // Called only after Publisher::set_feed_path() with an issuer. The answer is for
   // Publisher::handle_agent_credential().

@@ -1,21 +1,33 @@
 """A member that lacks synced writes after a power loss or a rollback neither votes nor serves reads."""
 
 import contextlib
+import fcntl
+import os
 import shutil
+import struct
 
 import pytest
 
 from clustermap.subscriber import Subscriber
 from harness import wait_until
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.known_issues import is_reached_within
 from harness.pools import create_pool
 from harness.power_loss import cut_power, mount_loop_disk, requires_root
-from harness.replica_connection import create_daemons, list_daemon_ids, list_warning_codes, read_replica_status
+from harness.replica_connection import (
+    create_daemons,
+    list_daemon_ids,
+    list_warning_codes,
+    make_daemon_command,
+    read_replica_status,
+    wait_for_warning,
+)
 from harness.restores import run_restore
 from harness.subscribers import expect_event, grant_client, send_hello
 
 pytestmark = requires_root
 SECTOR_BYTES = 512
+BLOCK_BYTES = 4096
+FIBMAP = 1
 DAEMON_COUNT = 20
 
 
@@ -43,7 +55,7 @@ def zero_log_sector(member, find_offset):
 def check_daemons_survive(cluster):
     """Member 2 lacks the daemons that it acknowledged with member 1, and member 3 never had them."""
     holder, damaged, lagging = cluster.members
-    check_promise(read_start_status(damaged).suspect, "the member started with an unsuspected disk")
+    assert read_start_status(damaged).suspect
     lagging.start()
     wait_until(lambda: read_replica_status(damaged).members[2].reachable, "a connection to the lagging member")
     assert "disk_suspect" in list_warning_codes(damaged)
@@ -127,11 +139,7 @@ def test_rollback_of_the_data_disk_is_detected_after_a_power_loss(create_cluster
     check_daemons_survive(cluster)
 
 
-NO_EVIDENCE = mark_known_issue("a machine that reboots from a snapshot keeps no evidence of it")
-
-
-@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=NO_EVIDENCE)])
-def test_rollback_of_the_whole_directory_is_detected(create_cluster, mount_disk, is_rebooted):
+def test_rollback_of_the_whole_directory_is_detected(create_cluster, mount_disk):
     cluster = create_cluster(member_count=3, start=False)
     member = cluster.members[1]
     disk = mount_disk(member.directory)
@@ -143,12 +151,7 @@ def test_rollback_of_the_whole_directory_is_detected(create_cluster, mount_disk,
     create_daemons(cluster, range(DAEMON_COUNT))
     cluster.kill_nodes()
     disk.restore_snapshot(snapshot_file)
-    if is_rebooted:
-        member.delete_memory_files()
     check_daemons_survive(cluster)
-
-
-NO_WRITABLE_DISK = mark_known_issue("a member whose disks all stall cannot record what its relays get")
 
 
 def test_metrics_are_served_while_the_instance_table_waits_for_the_disk(create_cluster, mount_disk):
@@ -201,12 +204,14 @@ def lose_published_epoch(create_cluster, mount_disk, has_data_disk, is_held=Fals
     return cluster, epoch, Subscriber(cluster.client_config_file, credentials, addresses=addresses)
 
 
-@pytest.mark.parametrize("has_data_disk", [True, pytest.param(False, marks=NO_WRITABLE_DISK)])
-def test_relay_offers_no_older_epoch_after_a_power_loss(create_cluster, mount_disk, has_data_disk):
+@pytest.mark.parametrize("has_data_disk", [True, False])
+def test_relay_offers_no_older_epoch_unless_it_has_no_record_of_it(create_cluster, mount_disk, has_data_disk):
+    """A member whose disks all stall cannot record what its relays get. It marks its older epoch as stale."""
     cluster, epoch, subscriber = lose_published_epoch(create_cluster, mount_disk, has_data_disk)
     with subscriber:
         subscriber.wait_for_epoch(1)
-        check_promise(subscriber.state.epoch >= epoch, f"epoch {subscriber.state.epoch} follows epoch {epoch}")
+        assert subscriber.is_stale()
+        assert subscriber.state.epoch == (epoch if has_data_disk else epoch - 1)
         cluster.start()
         subscriber.wait_for_epoch(create_daemons(cluster, [1])["epoch"])
 
@@ -248,8 +253,7 @@ def test_member_that_lost_a_published_epoch_serves_no_older_one(create_cluster, 
         assert subscriber.state.epoch >= epoch
 
 
-@mark_known_issue("a member without quorum cannot know that a later epoch exists")
-def test_subscriber_without_a_cache_gets_no_older_epoch_from_a_lagging_member(create_cluster):
+def test_subscriber_without_a_cache_is_stale_until_a_lagging_member_has_caught_up(create_cluster):
     cluster = create_cluster(member_count=3)
     lagging = cluster.members[2]
     credentials = grant_client(cluster, "vm")
@@ -262,4 +266,39 @@ def test_subscriber_without_a_cache_gets_no_older_epoch_from_a_lagging_member(cr
     lagging.start()
     with Subscriber(cluster.client_config_file, credentials) as subscriber:
         subscriber.wait_for_epoch(1)
-        check_promise(subscriber.state.epoch >= epoch, f"epoch {subscriber.state.epoch} follows epoch {epoch}")
+
+        def is_fresh():
+            subscriber.receive_update(0.1)
+            return not subscriber.is_stale()
+
+        assert not is_reached_within(is_fresh, timeout_s=2)
+        cluster.members[0].start()
+        wait_until(is_fresh, "a confirmation")
+        assert subscriber.state.epoch >= epoch
+
+
+def test_scrub_finds_damage_that_the_page_cache_hides(create_cluster, mount_disk):
+    cluster = create_cluster(member_count=3, start=False)
+    member = cluster.members[0]
+    disk = mount_disk(member.data_directory)
+    cluster.start()
+    for daemon_id in range(200):
+        cluster.apply_command(make_daemon_command(daemon_id) | {"host": os.urandom(40).hex()})
+    cluster.wait_for_convergence()
+    member.terminate()
+    cluster.start()  # This moves the rows to table files.
+    member.terminate()
+    # No start reads the old commands.
+    table_files = [file for file in member.data_directory.glob("store/*.sst") if b"namecommands" in file.read_bytes()]
+    table_file = max(table_files, key=lambda file: file.stat().st_size)
+    contents = table_file.read_bytes()
+    with table_file.open("rb") as file:
+        (block_number,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", 1)))
+    with disk.image_file.open("r+b") as image:
+        image.seek(block_number * BLOCK_BYTES)
+        image.write(b"\xa5" * SECTOR_BYTES)
+    assert table_file.read_bytes() == contents
+    member.start()
+    wait_for_warning(member, "store_damaged")
+    cluster.wait_for_leader()
+    assert list_daemon_ids(member) == list(range(200))

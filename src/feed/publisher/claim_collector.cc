@@ -1,0 +1,104 @@
+#include "feed/publisher/claim_collector.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include "base/generation.h"
+#include "feed/rack_authority.h"
+#include "map/access.h"
+#include "map/keys.h"
+
+namespace clustermap::feed {
+namespace {
+
+using Kind = Identity::Kind;
+
+// A subscriber that is ahead only because another relay was faster is overtaken within this time.
+constexpr std::chrono::milliseconds kReportDelay{200};
+constexpr int kMaxForwarderCount = 8;
+
+std::string format_subscriber(const Identity& identity) {
+  if (identity.is_daemon()) return fmt::format("daemon:{}", identity.daemon_id);
+  return fmt::format("{}:{}", identity.kind == Kind::kAgent ? "agent" : "relay", identity.name);
+}
+
+bool is_listed(const RecordReader& records, const pb::EpochClaim& claim) {
+  absl::string_view name = claim.subscriber();
+  if (absl::ConsumePrefix(&name, "agent:")) return map::is_agent_key(records, std::string(name), claim.public_key());
+  if (absl::ConsumePrefix(&name, "relay:")) {
+    return map::is_valid_name(std::string(name)) && check_relay_listed(records, std::string(name));
+  }
+  uint32_t daemon_id = 0;
+  return absl::ConsumePrefix(&name, "daemon:") && absl::SimpleAtoi(name, &daemon_id) &&
+         name == std::to_string(daemon_id) && map::is_daemon_key(records, daemon_id, claim.public_key());
+}
+
+bool has_valid_forwarders(const pb::EpochClaim& claim) {
+  return claim.forwarders_size() < kMaxForwarderCount && std::ranges::all_of(claim.forwarders(), map::is_valid_name);
+}
+
+}  // namespace
+
+bool ClaimCollector::is_verified(EpochNumber epoch, const std::string& hash) const {
+  if (hash.empty()) return epoch <= history_.get_newest_epoch();
+  const std::string* own_hash = history_.find_hash(epoch);
+  return epoch == 0 || (own_hash != nullptr && *own_hash == hash);
+}
+
+std::string ClaimCollector::get_generation() const {
+  return encode_generation(read_generation(context_.get_records()));
+}
+
+bool ClaimCollector::is_claim(const Identity& identity, const pb::MapPosition& position) const {
+  return identity.kind != Kind::kClient && !position.generation().empty() &&
+         !is_verified(position.epoch(), position.hash());
+}
+
+void ClaimCollector::add_position(const Identity& identity, const pb::MapPosition& position) {
+  if (!is_claim(identity, position) || position.generation() != get_generation()) return;
+  pb::EpochClaim claim;
+  claim.set_subscriber(format_subscriber(identity));
+  if (identity.kind != Kind::kRelay) claim.set_public_key(identity.public_key);
+  claim.set_epoch(position.epoch());
+  claim.set_hash(position.hash());
+  add_claim(std::move(claim));
+}
+
+void ClaimCollector::add_report(const Identity& relay, const pb::ClaimReport& report) {
+  if (report.claims_size() > kMaxReportedClaims || report.generation().empty() ||
+      report.generation() != get_generation()) {
+    return;
+  }
+  for (pb::EpochClaim claim : report.claims()) {
+    if (!has_valid_forwarders(claim) || !is_listed(context_.get_records(), claim)) continue;
+    claim.add_forwarders(format_subscriber(relay));
+    add_claim(std::move(claim));
+  }
+}
+
+void ClaimCollector::add_claim(pb::EpochClaim claim) {
+  if (claim.hash().size() > sizeof(Digest) || is_verified(claim.epoch(), claim.hash())) return;
+  if (std::string generation = get_generation(); report_.claims().empty() || report_.generation() != generation) {
+    report_.Clear();
+    report_.set_generation(std::move(generation));
+    report_time_ = context_.host.get_time() + kReportDelay;
+  }
+  auto& claims = *report_.mutable_claims();
+  auto replaced = std::ranges::find(claims, claim.subscriber(), &pb::EpochClaim::subscriber);
+  if (replaced == claims.end() && claims.size() < kMaxReportedClaims) return claims.Add(std::move(claim));
+  if (replaced == claims.end()) replaced = std::ranges::min_element(claims, {}, &pb::EpochClaim::epoch);
+  if (replaced->epoch() < claim.epoch()) *replaced = std::move(claim);
+}
+
+void ClaimCollector::report_claims(TimePoint now) {
+  if (report_.claims().empty() || now < report_time_) return;
+  pb::ClaimReport report = std::exchange(report_, {});
+  auto& claims = *report.mutable_claims();
+  claims.erase(std::remove_if(claims.begin(), claims.end(),
+                              [this](const pb::EpochClaim& claim) { return is_verified(claim.epoch(), claim.hash()); }),
+               claims.end());
+  if (!claims.empty()) context_.upstream.report_claims(report);
+}
+
+}  // namespace clustermap::feed

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "feed/publisher/context.h"
+#include "feed/publisher/epoch_history.h"
+#include "protocol/claims.pb.h"
+
+namespace clustermap::feed {
+
+// Passes the positions that a publisher cannot find in its history to its upstream, as claims for the members to judge.
+// One true claim exposes a rollback, and subscribers repeat theirs. Each report therefore has only a few, with the
+// highest epochs, so the traffic and the memory do not depend on the number of subscribers.
+class ClaimCollector {
+ public:
+  static constexpr int kMaxReportedClaims = 32;
+
+  ClaimCollector(PublisherContext& context, const EpochHistory& history) : context_(context), history_(history) {}
+
+  // False for a client, which must not be able to stop the cluster, and for an epoch that the history has.
+  bool is_claim(const Identity& identity, const pb::MapPosition& position) const;
+  // `identity` must be authorized. Does nothing unless is_claim(), or for another generation than the publisher's.
+  void add_position(const Identity& identity, const pb::MapPosition& position);
+  // Drops the claims of subscribers that the publisher's map does not list, because `relay` may be stale.
+  void add_report(const Identity& relay, const pb::ClaimReport& report);
+  // Sends the report if it is due.
+  void report_claims(TimePoint now);
+
+ private:
+  bool is_verified(EpochNumber epoch, const std::string& hash) const;
+  std::string get_generation() const;
+  void add_claim(pb::EpochClaim claim);
+
+  PublisherContext& context_;
+  const EpochHistory& history_;
+  pb::ClaimReport report_;
+  TimePoint report_time_;
+};
+
+}  // namespace clustermap::feed

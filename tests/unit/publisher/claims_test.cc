@@ -1,0 +1,113 @@
+// Which positions a publisher passes to its upstream as claims.
+#include <gmock/gmock.h>
+
+#include "feed/publisher/claim_collector.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "protocol/generation_records.h"
+#include "unit/protocol/seal_epoch.h"
+#include "unit/publisher/publisher_fixture.h"
+
+namespace clustermap::feed {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr const char* kGeneration = "7 0123456789abcdef0123456789abcdef";
+
+// The map lists daemon 1.
+class ClaimsTest : public PublisherFixture {
+ protected:
+  ClaimsTest() {
+    start_publisher();
+    pb::EpochDelta delta;
+    fb::DaemonT daemon;
+    daemon.id = 1;
+    std::ranges::copy(daemon_key, std::back_inserter(daemon.public_key));
+    add_write(*delta.mutable_writes(), map::make_daemon_key(1), map::encode_record(daemon));
+    add_generation_writes(*delta.mutable_writes(), *decode_generation(kGeneration));
+    test::seal_epoch(state, delta);
+    history.reset_to_epoch(state.epoch, state.hash);
+  }
+
+  void add_position(const Identity& identity, uint64_t epoch, const std::string& hash,
+                    const std::string& generation = kGeneration) {
+    pb::MapPosition position;
+    position.set_generation(generation);
+    position.set_epoch(epoch);
+    position.set_hash(hash);
+    collector.add_position(identity, position);
+  }
+
+  static Identity make_daemon(DaemonId id) { return {.kind = Identity::Kind::kDaemon, .daemon_id = id}; }
+
+  std::vector<std::string> take_subscribers() {
+    collector.report_claims(now += 1s);
+    std::vector<std::string> subscribers;
+    for (const pb::EpochClaim& claim : report.claims()) subscribers.push_back(claim.subscriber());
+    last_report = std::exchange(report, {});
+    return subscribers;
+  }
+
+  void report_claims(const pb::ClaimReport& claims) override { report.MergeFrom(claims); }
+
+  const std::string daemon_key = std::string(32, 'd');
+  PublisherContext context{{}, *this, *this};
+  EpochHistory history{1 << 20};
+  ClaimCollector collector{context, history};
+  pb::ClaimReport report;
+  pb::ClaimReport last_report;
+};
+
+TEST_F(ClaimsTest, OnlyAnUnknownEpochOfThisGenerationFromOtherThanAClientIsAClaim) {
+  add_position(make_daemon(1), state.epoch, state.hash);
+  add_position(make_daemon(2), state.epoch, "other");
+  add_position(make_daemon(3), state.epoch + 1, "later");
+  add_position(make_daemon(4), state.epoch + 1, "later", "8 0123456789abcdef0123456789abcdef");
+  add_position(make_daemon(5), state.epoch + 1, "later", "");
+  add_position({.kind = Identity::Kind::kClient, .name = "vm"}, state.epoch + 1, "later");
+  add_position({.kind = Identity::Kind::kAgent, .name = "host"}, state.epoch + 1, "later");
+  EXPECT_THAT(take_subscribers(), ElementsAre("daemon:2", "daemon:3", "agent:host"));
+  EXPECT_THAT(take_subscribers(), IsEmpty());
+}
+
+TEST_F(ClaimsTest, EpochThatArrivesBeforeTheReportEndsItsClaim) {
+  add_position(make_daemon(1), state.epoch + 1, "later");
+  history.reset_to_epoch(state.epoch + 1, "later");
+  EXPECT_THAT(take_subscribers(), IsEmpty());
+}
+
+TEST_F(ClaimsTest, WholeFleetYieldsOneReportWithTheHighestEpochs) {
+  constexpr DaemonId kSubscriberCount = 260'000;
+  for (DaemonId id = 0; id < kSubscriberCount; ++id)
+    add_position(make_daemon(id), state.epoch + 1 + id % 1000, "later");
+  EXPECT_EQ(take_subscribers().size(), ClaimCollector::kMaxReportedClaims);
+  for (const pb::EpochClaim& claim : last_report.claims()) EXPECT_EQ(claim.epoch(), state.epoch + 1000);
+}
+
+TEST_F(ClaimsTest, ForwardedClaimNeedsAKeyThatThisMapLists) {
+  pb::ClaimReport forwarded;
+  forwarded.set_generation(kGeneration);
+  const std::vector<std::pair<std::string, std::string>> claimants = {{"daemon:1", std::string(32, 'x')},
+                                                                      {"daemon:01", daemon_key},
+                                                                      {"daemon:2", daemon_key},
+                                                                      {"client:vm", daemon_key},
+                                                                      {"agent:host", daemon_key},
+                                                                      {"relay:unlisted", ""},
+                                                                      {"daemon:1", daemon_key}};
+  for (const auto& [subscriber, public_key] : claimants) {
+    pb::EpochClaim& claim = *forwarded.add_claims();
+    claim.set_subscriber(subscriber);
+    claim.set_public_key(public_key);
+    claim.set_epoch(state.epoch + 1);
+  }
+  collector.add_report({.kind = Identity::Kind::kRelay, .name = "edge"}, forwarded);
+  ASSERT_THAT(take_subscribers(), ElementsAre("daemon:1"));
+  EXPECT_EQ(last_report.claims(0).public_key(), daemon_key);
+  EXPECT_THAT(last_report.claims(0).forwarders(), ElementsAre("relay:edge"));
+}
+
+}  // namespace
+}  // namespace clustermap::feed
