@@ -81,8 +81,9 @@ class Rollback:
             wait_until(lambda: "data_lost" not in list_warning_codes(member), "the end of data_lost")
 
 
-def list_claimants(member):
-    return [(item["subscriber"], item["forwarders"]) for item in member.get("/v1/claims").json["items"]]
+def wait_for_claims(member):
+    items = wait_until(lambda: member.get("/v1/claims").json["items"], "a recorded claim")
+    return [(item["subscriber"], item["epoch"], item["forwarders"]) for item in items]
 
 
 def make_position(member, **fields):
@@ -106,7 +107,7 @@ def test_daemon_exposes_a_rollback_until_the_other_members_return(cluster):
         daemon.wait_for_epoch(epoch)
         rollback.boot_from_snapshot()
         rollback.check_stop(lambda: daemon.receive_update(0.05))
-    assert rollback.victim.get("/v1/claims").json["items"][0]["epoch"] == epoch
+    assert wait_for_claims(rollback.victim) == [("daemon:0", epoch, [])]
 
     # The members have recorded it, and serve no older epoch.
     cluster.kill_nodes()
@@ -149,12 +150,12 @@ def test_agent_exposes_a_rollback(create_cluster, monkeypatch):
             def is_attached():
                 client.receive_update(0.1)
                 sessions = rollback.victim.get("/v1/sessions?client=vm").json["items"]
-                return client.state.epoch >= epoch and any(item.get("agent_host") == agent.host for item in sessions)
+                return client.state.epoch >= epoch and any(item.get("agent") == agent.host for item in sessions)
 
             wait_until(is_attached, "a client that has the epoch from the agent")
         rollback.boot_from_snapshot()
         rollback.check_stop()
-    assert list_claimants(rollback.victim) == [("agent:host7", [])]
+    assert wait_for_claims(rollback.victim) == [("agent:host7", epoch, [])]
     rollback.check_return_of_holders()
 
 
@@ -170,7 +171,7 @@ def test_relay_forwards_the_claim_of_a_daemon_that_is_ahead_of_it(create_cluster
         rollback.boot_from_snapshot()
         relay.start()
         rollback.check_stop(lambda: daemon.receive_update(0.05))
-    assert list_claimants(rollback.victim) == [("daemon:0", ["relay:edge"])]
+    assert wait_for_claims(rollback.victim) == [("daemon:0", daemon.state.epoch, ["relay:edge"])]
 
 
 def test_rebooted_bare_majority_that_only_a_client_contradicts_takes_writes_in_time(create_cluster):
