@@ -9,7 +9,7 @@ from typing import Any
 from clustermapctl import arguments as shared
 from clustermapctl import bulk_import, completion, epochs, faults, keys, readiness, reads, record_history, undo
 from clustermapctl import values, views, writes
-from clustermapctl import maintenance, restore, selection, steps
+from clustermapctl import maintenance, restore, selection, steps, token_secrets
 from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
 from clustermapctl.operation import Argument, Invocation, Operation
@@ -180,7 +180,7 @@ _CUSTOMIZATIONS = {
     "blocklist add": _WITH_POSITIONAL_ADDRESS,
     "blocklist remove": _WITH_POSITIONAL_ADDRESS,
     "token list": Customization(
-        render=views.make_table_renderer("name role client_prefix pools expires_at_ms version")
+        render=views.make_table_renderer("name role client_prefix pools expires_at_ms secret_lost version")
     ),
     "token create": Customization(
         [
@@ -196,7 +196,7 @@ _CUSTOMIZATIONS = {
     "revocation list": Customization(render=views.make_table_renderer("subject revoked_at_ms reason")),
 }
 
-_ROUTINE = steps.OPERATIONS + maintenance.OPERATIONS
+_ROUTINE = steps.OPERATIONS + maintenance.OPERATIONS + token_secrets.OPERATIONS
 
 _ACCESS = [
     _define_read(
