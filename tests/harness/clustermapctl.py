@@ -19,7 +19,7 @@ class Clustermapctl:
         self.environment = {
             "PATH": os.environ["PATH"],
             "CLUSTERMAP_CONFIG": str(cluster.client_config_file),
-            "XDG_STATE_HOME": str(cluster.directory / "state"),
+            "XDG_STATE_HOME": str(cluster.directory / "state"),  # For the tool of release 0.5.
         }
 
     def start_process(self, arguments: str, **options: Any) -> "subprocess.Popen[str]":

@@ -159,6 +159,10 @@ def test_returning_disk_does_not_answer_for_an_interval_that_another_one_served(
 
     assert wait_until(is_blocked_or_serving, "the end of peering") is True
     start_daemons(store, 2)
+    # The disk of daemon 2 may be a snapshot, and the other one of that interval has not answered.
+    store.wait_for_blocked_pg("it needs a second of the daemons [2,0]")
+    stop_daemons(store, 0)
+    store.apply_command("daemon.mark_lost", id=0, force=True)
     assert store.client.read_object(NAME) == value
 
 

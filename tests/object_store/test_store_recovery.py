@@ -135,7 +135,7 @@ def test_pool_at_its_quota_refuses_writes_and_serves_reads(start_store):
 def test_manual_runs_as_written(create_cluster):
     cluster = create_cluster(member_count=1)
     [script] = re.findall(r"```sh\n(.*?)```", (REPOSITORY_DIRECTORY / "docs/object-store.md").read_text(), re.DOTALL)
-    environment = {"PATH": f"{BINARY_DIRECTORY.resolve()}:{os.environ['PATH']}", "XDG_STATE_HOME": cluster.directory}
+    environment = {"PATH": f"{BINARY_DIRECTORY.resolve()}:{os.environ['PATH']}"}
     environment |= {"CLUSTERMAP_CONFIG": cluster.client_config_file, "port": str(cluster.ports.allocate_ports(4))}
     options = {"cwd": cluster.directory, "env": environment, "stdout": subprocess.PIPE, "start_new_session": True}
     with subprocess.Popen(["bash", "-ec", script], text=True, **options) as shell:

@@ -1,6 +1,8 @@
 """Peering waits for the disk of a replaced or removed daemon until an operator gives it up."""
 
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -69,3 +71,28 @@ def test_disk_is_released_once_its_pg_has_peered_without_it(store):
     shutil.rmtree(directory)
     assert ctl.get_json("tombstone list")["items"] == []
     assert store.client.read_object(NAME) == value
+
+
+@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+def test_daemons_of_release_0_5_are_not_told_of_a_removal_that_they_would_take_for_a_loss(create_cluster, monkeypatch):
+    monkeypatch.setattr("object_store.store.BINARY_DIRECTORY", Path(os.environ["CLUSTERMAP_RELEASE_DIRECTORY"]) / "bin")
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"])
+        ctl = Clustermapctl(store.cluster)
+        assert "without the feature" in ctl.run_command("feature require tombstones --force", 4).stderr
+        store.apply_command("override.set", pool=POOL_NAME, pg=0, daemons=[0, 2, 4])
+        store.wait_until_clean()
+        stop_daemon(store, 0)
+        value = store.client.write_object(NAME)
+        for daemon_id in (2, 4):
+            stop_daemon(store, daemon_id)
+        store.apply_command("daemon.mark_out", id=2, force=True)
+        store.start_daemons([store.daemons[0]])
+        store.wait_for_blocked_pg("it needs one of the daemons [2,4]")
+        assert "unsafe_change" in ctl.run_command("daemon remove 2 --yes", 3).stderr
+        store.daemons[2].replace_disk()
+        assert "unsafe_change" in ctl.run_command("daemon release-disk 2 --yes", 3).stderr
+        store.start_daemons()
+        assert store.client.read_object(NAME) == value
+        store.wait_until_clean()
+        ctl.run_command("daemon release-disk 2 --yes")

@@ -96,6 +96,20 @@ def test_second_replacement_just_after_the_first_reports_is_refused(fleet):
     assert outcomes == ["applied", "unsafe_change"]
 
 
+def test_replacement_on_old_reports_permits_no_erasure(fleet):
+    """As after an outage in which the other copies were lost, the primary has not yet seen the tombstone."""
+    fleet.start_recorded_reports()
+    fleet.report_epoch = fleet.leader.get_status()["epoch"]
+    wait_until(lambda: get_outcome(fleet.leader.send_command(make_command("replace", 2))) == "applied", "the guard")
+    release = make_command("release_disk", 2)
+    assert "from a map with the tombstone" in fleet.leader.send_command(release).json["error"]["message"]
+    fleet.pgs = [fleet.pgs[0] | {"state": "INACTIVE", "complete_daemon_ids": []}]
+    fleet.report_epoch = None
+    wait_until(lambda: "not active" in fleet.leader.send_command(release).json["error"]["message"], "the next report")
+    fleet.pgs = [fleet.pgs[0] | {"state": "DEGRADED", "complete_daemon_ids": [0, 1]}]
+    wait_until(lambda: get_outcome(fleet.leader.send_command(release)) == "applied", "the release")
+
+
 def test_last_copies_of_daemons_that_never_reported_are_not_removed(fleet):
     fleet.cluster.apply_command(make_command("replace", 5))
     for daemon_id in range(3):

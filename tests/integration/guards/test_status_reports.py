@@ -11,6 +11,7 @@ from harness import wait_until
 from harness.agents import Agent
 from harness.clustermapctl import Clustermapctl
 from harness.library import ClientError
+from harness.reporting_fleet import PUBLIC_KEY
 from harness.subscribers import create_daemon
 from harness.upgrades import get_warning_codes, transfer_leadership
 
@@ -121,7 +122,7 @@ def test_new_leader_answers_not_safe_until_the_next_reports(storage):
     wait_until(lambda: storage.check_safety("daemons=0").get("is_safe") is False, "the answer no")
 
 
-def test_only_copy_of_a_blocked_pg_is_not_erased_without_force(storage, public_key):
+def test_only_copy_of_a_blocked_pg_is_not_erased_without_force(storage):
     storage.create_pool(8)
     # The guard starts with a daemon's first report, which the map records with its full flag.
     storage.used_bytes[2] = CAPACITY_BYTES
@@ -133,7 +134,7 @@ def test_only_copy_of_a_blocked_pg_is_not_erased_without_force(storage, public_k
     storage.report_until(lambda: "pgs_inactive" in get_warning_codes(storage.member), "the warning")
     assert storage.member.get("/v1/health").json["severity"] == "critical"
 
-    replacement = {"type": "daemon.replace", "id": 2, "public_key": public_key}
+    replacement = {"type": "daemon.replace", "id": 2, "public_key": PUBLIC_KEY}
     for command in (replacement, {"type": "batch", "commands": [{"type": "daemon.remove", "id": 2}]}):
         storage.send_reports()
         answer = storage.member.send_command(command).json
@@ -163,7 +164,7 @@ def test_member_that_lags_behind_the_first_report_does_not_skip_the_guard(storag
     with concurrent.futures.ThreadPoolExecutor() as executor:
         try:
             storage.report_until(lambda: storage.is_full("daemons/2"), "the full flag")
-            replacement = {"type": "daemon.replace", "id": 2, "public_key": public_key}
+            replacement = {"type": "daemon.replace", "id": 2, "public_key": PUBLIC_KEY}
             response = executor.submit(lagging_member.send_command, replacement)
             # Lets the dry run see the old records. A slower one only makes the test less sensitive.
             time.sleep(0.2)
@@ -205,10 +206,10 @@ def test_largest_report_arrives_and_an_invalid_one_is_an_error(storage):
 
 
 @pytest.mark.parametrize("command_type", ["daemon.replace", "daemon.mark_down"])
-def test_concurrent_commands_withdraw_only_one_of_three_copies(storage, public_key, command_type):
+def test_concurrent_commands_take_only_one_of_three_copies(storage, command_type):
     storage.create_pool(8)
     storage.start_guards()
-    fields = {"public_key": public_key} if command_type == "daemon.replace" else {}
+    fields = {"public_key": PUBLIC_KEY} if command_type == "daemon.replace" else {}
 
     def send_command(daemon_id):
         storage.cluster.members[daemon_id].send_command({"type": command_type, "id": daemon_id} | fields)

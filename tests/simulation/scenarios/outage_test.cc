@@ -1,6 +1,4 @@
 // Commands that are open while the log cannot advance.
-#include <gtest/gtest-spi.h>
-
 #include "base/evidence.h"
 #include "scenario.h"
 
@@ -38,11 +36,11 @@ TEST_P(Outage, InheritedCommandWithExpiredEvidenceIsRejected) {
   EXPECT_FALSE(is_command_applied_after_outage());
 }
 
-// Known issue: a new leader must adopt a result that a member has accepted.
-TEST_P(Outage, AcceptedResultWithExpiredEvidenceIsRejected) {
+// That result may have been chosen, so a new leader must adopt it. This is why no command whose evidence can expire
+// permits the erasure of a disk: see map/tombstones.h.
+TEST_P(Outage, AcceptedResultWithExpiredEvidenceIsApplied) {
   for (Machine* machine : followers) machine->set_sync_latency(80ms);
-  const bool is_applied = is_command_applied_after_outage();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
+  EXPECT_TRUE(is_command_applied_after_outage());
 }
 
 TEST_P(Outage, QueueTimeoutIsRefusedBesideAdmittedCommand) {
