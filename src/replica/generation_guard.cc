@@ -33,7 +33,9 @@ PeerRelation relate_peer(const GenerationFacts& own, const pb::GenerationStamp& 
     const bool has_partial_copy = own.is_bound && own.position.epoch() == 0;
     if (!peer.is_restored() && !has_partial_copy) return kCompatible;
   }
-  if (get_generation(peer).number <= get_generation(own.stamp).number || own.may_reach_majority) return kForeign;
+  if (get_generation(peer).number <= get_generation(own.stamp).number) return kForeign;
+  if (own.is_restoring && peer.is_restored()) return kSuperseding;
+  if (own.may_reach_majority) return kForeign;
   return !own.has_voted || descends_from(peer.ancestry(), own.position) ? kSuperseding : kForeign;
 }
 
@@ -67,6 +69,7 @@ GenerationFacts GenerationGuard::collect_facts() const {
   const store::StateStore& store = context_.sequencer.get_store();
   GenerationFacts facts{.stamp = stamp_,
                         .is_bound = is_bound_,
+                        .is_restoring = is_restoring(store.get_installed_reader()),
                         .has_log = core.get_last_index() > 0,
                         .has_voted = !core.has_only_fetched_entries()};
   facts.position.set_generation(encode_generation(read_generation(store.get_installed_reader())));

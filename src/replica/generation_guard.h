@@ -18,6 +18,7 @@ struct GenerationFacts {
   pb::GenerationStamp stamp{};
   pb::MapPosition position{};  // Its newest installed epoch.
   bool is_bound = false;       // It has stored `stamp`, because it is copying that generation into an empty store.
+  bool is_restoring = false;
   bool has_log = false;
   bool has_voted = false;  // Otherwise its store is only a copy of what its peers have.
   // It reaches a voting majority of its generation, or has started too recently to know.
@@ -32,7 +33,8 @@ enum class PeerRelation : uint8_t {
 };
 
 // A member that has voted gives way only to a restore that descends from its epoch, so nothing is lost by that, and
-// only if its own generation has no majority, so a restore by mistake stops no cluster.
+// only if its own generation has no majority, so a restore by mistake stops no cluster. A generation that is still
+// restoring has served nobody, and gives way to any later restore, because `restore status` may ask for one.
 PeerRelation relate_peer(const GenerationFacts& own, const pb::GenerationStamp& peer);
 
 // Applies relate_peer() to the messages of one Node.

@@ -90,12 +90,10 @@ def _move_keys_to_file(invocation: Invocation, path: str) -> None:
 
 def finish_restore(invocation: Invocation) -> Any:
     options = invocation.options
-    if options.accept_loss and options.remove_keys:
+    if options.incomplete and options.remove_keys:
         raise UsageError("expected only one of --accept-loss and --remove-keys")
     _wait_for_answers(invocation)
-    fields = invocation.get_fields() | ({"incomplete": "loss_accepted"} if options.accept_loss else {})
-    if options.remove_keys:
-        fields["incomplete"] = "keys_removed"
+    fields = invocation.get_fields() | ({"incomplete": "keys_removed"} if options.remove_keys else {})
     request_id = invocation.begin_write()
     try:
         return invocation.client.finish_restore(request_id, **fields)
@@ -135,7 +133,7 @@ OPERATIONS = [
         [
             Argument(
                 "--accept-loss", "if the restore is incomplete: accept that later fences and revocations may be lost",
-                is_field=False, action="store_true",
+                dest="incomplete", action="store_const", const="loss_accepted",
             ),
             Argument(
                 "--remove-keys", "if it is incomplete: move all subscribers' keys and the relays to this command file",

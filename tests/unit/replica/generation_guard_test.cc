@@ -58,6 +58,14 @@ TEST(GenerationGuardTest, AVoterGivesWayOnlyIfItLosesNothingAndHasNoMajority) {
   }
 }
 
+TEST(GenerationGuardTest, AGenerationThatIsRestoringGivesWayToTheNextRestore) {
+  GenerationFacts own = make_voter(make_restored_stamp(20, make_stamp(10)), 10 * kSourceEpoch);
+  own.may_reach_majority = true;
+  EXPECT_EQ(relate_peer(own, make_restored_stamp(30, make_stamp(10))), kForeign);
+  own.is_restoring = true;
+  EXPECT_EQ(relate_peer(own, make_restored_stamp(30, make_stamp(10))), kSuperseding);
+}
+
 TEST(GenerationGuardTest, AVoterIgnoresAClusterThatWasInstalledAgain) {
   EXPECT_EQ(relate_peer(make_voter(make_stamp(10)), make_stamp(20)), kForeign);
 }
