@@ -1,8 +1,8 @@
 #include "feed/publisher/claim_collector.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 #include <fmt/format.h>
+
+#include <charconv>
 
 #include "base/generation.h"
 #include "feed/rack_authority.h"
@@ -24,14 +24,14 @@ std::string format_subscriber(const Identity& identity) {
 }
 
 bool is_listed(const RecordReader& records, const pb::EpochClaim& claim) {
-  absl::string_view name = claim.subscriber();
-  if (absl::ConsumePrefix(&name, "agent:")) return map::is_agent_key(records, std::string(name), claim.public_key());
-  if (absl::ConsumePrefix(&name, "relay:")) {
-    return map::is_valid_name(std::string(name)) && check_relay_listed(records, std::string(name));
-  }
+  const std::string_view subscriber = claim.subscriber();
+  const std::string_view name = subscriber.substr(subscriber.find(':') + 1);
+  if (subscriber.starts_with("agent:")) return map::is_agent_key(records, name, claim.public_key());
+  if (subscriber.starts_with("relay:")) return map::is_valid_name(name) && check_relay_listed(records, name);
   uint32_t daemon_id = 0;
-  return absl::ConsumePrefix(&name, "daemon:") && absl::SimpleAtoi(name, &daemon_id) &&
-         name == std::to_string(daemon_id) && map::is_daemon_key(records, daemon_id, claim.public_key());
+  std::from_chars(name.begin(), name.end(), daemon_id);
+  return subscriber == format_subscriber({.kind = Kind::kDaemon, .daemon_id = daemon_id}) &&
+         map::is_daemon_key(records, daemon_id, claim.public_key());
 }
 
 bool has_valid_forwarders(const pb::EpochClaim& claim) {
