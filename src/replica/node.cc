@@ -64,6 +64,7 @@ Node::Node(NodeOptions options, store::Database& database, Host& host)
       needs_catch_up_(!database.find_row(store::Table::kState, kCaughtUpKey)),
       ballot_(core_->get_ballot()),
       elected_ballot_(ballot_) {
+  store_.load_next_sampled_key();
   store_.get_history().set_page_time_limit(options_.settings.page_time_limit);
 }
 

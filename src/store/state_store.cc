@@ -45,6 +45,10 @@ void StateStore::load_sealed_records() {
   }
 }
 
+void StateStore::load_next_sampled_key() {
+  if (!next_sampled_key_) next_sampled_key_ = history_.read_next_sampled_key();
+}
+
 void StateStore::install_writes(const pb::WriteSet& write_set) {
   for (const pb::Write& write : write_set.writes()) installed_records_.add_write(write);
   has_unsealed_published_writes_ =
@@ -62,7 +66,7 @@ pb::StateUpdate StateStore::seal_writes() {
   const RecordSet previous_records = std::exchange(sealed_.records, get_installed_records());
   CHECK_INVARIANT(has_unsealed_published_writes_ || delta.writes().empty());
   if (has_unsealed_published_writes_) {
-    if (!next_sampled_key_) next_sampled_key_ = history_.read_next_sampled_key();
+    load_next_sampled_key();
     sealed_.epoch = state_.epoch() + 1;
     sealed_.digests = get_published_digests(sealed_.records);
     sealed_.parent_hash = std::exchange(sealed_.hash, compute_epoch_hash(sealed_.epoch, sealed_.digests));

@@ -40,6 +40,8 @@ class StateStore {
   void install_writes(const pb::WriteSet& write_set);
   // Makes a new epoch unless only the system section has changed. A quarantined epoch has no delta.
   pb::StateUpdate seal_writes();
+  // Reads what the next seal needs of the newest stored epoch, so that the seal does not wait for the disk.
+  void load_next_sampled_key();
   // Seals the writes into `epoch`, and trims all earlier epochs because no delta leads from them to it.
   void seal_writes_after_gap(EpochNumber epoch);
   void write_state();

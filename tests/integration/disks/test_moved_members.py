@@ -197,6 +197,8 @@ def test_sources_of_members_that_were_copied_one_at_a_time_form_no_quorum(create
         start_moved_members(cluster, [member])
     log_sizes = [member.log_file.stat().st_size for member in cluster.members]
     for source in sources:
+        # Otherwise the later sources would refuse the earlier ones, and need no sync position.
+        (source.directory / "denied_keys.txt").unlink(missing_ok=True)
         source.start()
     check_data_is_lost(sources[:1])
     assert not is_reached_within(lambda: any(read_replica_status(source).quorum for source in sources), timeout_s=4)

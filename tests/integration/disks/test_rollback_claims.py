@@ -43,7 +43,8 @@ class Rollback:
         self.cluster.wait_for_convergence()
         self.cluster.kill_nodes(self.restarted)
         # The store's IDENTITY keeps its inode, as on a block device that is rolled back.
-        shutil.copytree(self.victim.directory, self.snapshot_directory, ignore=shutil.ignore_patterns("run", "IDENTITY"))
+        ignore_names = shutil.ignore_patterns("run", "IDENTITY")
+        shutil.copytree(self.victim.directory, self.snapshot_directory, ignore=ignore_names)
         self.victim.start()
         return create_daemons(self.cluster, LOST_IDS)["epoch"]
 

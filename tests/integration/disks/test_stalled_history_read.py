@@ -81,7 +81,6 @@ def test_trimming_reads_no_table_file_on_the_event_loop(create_cluster, tmp_path
     (member,) = cluster.members
     create_daemons(cluster, range(100))
     restart_with_stalled_reads(member, tmp_path)
-    create_daemons(cluster, [100])  # The first seal reads the previous epoch.
     (tmp_path / "armed").touch()
 
     def is_trimmed():
