@@ -117,9 +117,7 @@ def parse_options():
         command.add_argument("--skip", nargs="+", default=(), choices=ALL_CHECKS, metavar="CHECK", help="omit these")
     for command in (run, record, check):
         scenarios = {"restores": "restores and held epochs", "pacing": "bulk writes and lagging daemons"}
-        if command is record:
-            scenarios["upgrade"] = "a cluster that starts on release 0.2"
-        else:
+        if command is not record:
             scenarios["power-loss"] = "the loss of unsynced writes, which needs root and uses the loopback network"
         group = command.add_mutually_exclusive_group()
         for name, subject in scenarios.items():

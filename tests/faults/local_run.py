@@ -13,13 +13,13 @@ from faults.injection.restore_faults import restore_repeatedly
 from faults.injection.subscriber_faults import AGENT_FAULTS, READER_FAULTS, restart_isolated_hosts
 from faults.recorder import get_time
 from faults.workload.subscriber_host import SubscriberHost
-from faults.workload.workload import PacingWorkload, RestoreWorkload, UpgradeWorkload, Workload
+from faults.workload.workload import PacingWorkload, RestoreWorkload, Workload
 from harness import BINARY_DIRECTORY, wait_until
 
 LOOPBACK_FAULTS = process_faults.FAULTS + disk_faults.FAULTS + READER_FAULTS + AGENT_FAULTS
 ALL_FAULTS = LOOPBACK_FAULTS + network_faults.FAULTS + slow_link_faults.FAULTS
 ALL_FAULTS += [disk_faults.fill_disk, overlap_random_faults, restart_isolated_hosts]
-WORKLOADS = {"restores": RestoreWorkload, "pacing": PacingWorkload, "upgrade": UpgradeWorkload}
+WORKLOADS = {"restores": RestoreWorkload, "pacing": PacingWorkload}
 DIRECT_HOST_COUNT = 2
 
 

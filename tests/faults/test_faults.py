@@ -1,12 +1,10 @@
 """One run of every fault, then each check on its history and on corrupted copies of that history."""
 
 import gc
-import math
 import multiprocessing
 import shutil
 import subprocess
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
@@ -52,13 +50,6 @@ def test_slow_links_make_those_behind_them_stale(events):
     for link in history.get_events("slow_link"):
         stale_sources = {claim.source for claim in claims if claim.stale and link.start_time < claim.time < link.time}
         assert stale_sources >= set(link.sources)
-
-
-def test_barrier_of_release_0_2_must_name_the_down_daemons(events):
-    """A barrier of this release names none once it is reached, so it violates the promise of 0.2."""
-    periods = [SimpleNamespace(type="old_release", member_id=index, start_time=0, time=math.inf) for index in range(7)]
-    violations = run_check("barriers_outlast_down_daemons", History(events + periods)).violations
-    assert violations and all("is not named" in violation for violation in violations)
 
 
 def run_check_on_corrupted_history(check_name, corrupt_history):

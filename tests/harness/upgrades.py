@@ -1,4 +1,4 @@
-"""Steps of an upgrade, and a workload that the first release accepts too."""
+"""Steps of an upgrade, and a workload that the previous release accepts too."""
 
 import base64
 import contextlib
@@ -28,12 +28,18 @@ def recover_admin_token(member: Member) -> None:
     member.cluster.admin_token = member.cluster.run_program("token", "recover", "--config", member.config_file).strip()
 
 
+def wait_for_conversion(member: Member) -> None:
+    """Waits until the members have replaced the module of release 0.4 or earlier."""
+    wait_until(lambda: member.get("/v1/pools?consistency=linearizable").status == 200, "the conversion of the records")
+
+
 def start_first_store(member: Member) -> None:
     """The fixture is the store of a single member of the first release that was killed. Never regenerate it."""
     with tarfile.open(REPOSITORY_DIRECTORY / "tests/fixtures/store-v1.tar.xz") as archive:
         archive.extractall(member.data_directory)
     member.start()
     recover_admin_token(member)
+    wait_for_conversion(member)
 
 
 def replace_program(member: Member, program: str, erase_disk: bool = False) -> None:
@@ -94,7 +100,7 @@ def contains_fields(items: list[Any], expected_items: list[Any]) -> bool:
     )
 
 
-def make_cycle(number: int, forces_replacement: bool) -> list[Any]:
+def make_cycle(number: int) -> list[Any]:
     """Uses every command type of the first release. It leaves a pool, a client and a fence."""
     name = f"cycle-{number}"
     daemon_id = FIRST_CYCLE_DAEMON_ID + 2 * number
@@ -104,7 +110,7 @@ def make_cycle(number: int, forces_replacement: bool) -> list[Any]:
     temporary = f"temporary-{number}"
     return [
         {"type": "batch", "commands": [daemon | {"id": daemon_id}, daemon | {"id": daemon_id + 1}]},
-        {"type": "daemon.replace", "id": daemon_id, "public_key": key, "force": forces_replacement},
+        {"type": "daemon.replace", "id": daemon_id, "public_key": key},
         {"type": "daemon.reweight", "id": daemon_id, "weight": 2},
         {"type": "daemon.mark_in", "id": daemon_id},
         {"type": "host.move", "host": name, "rack": "moved"},
@@ -129,7 +135,6 @@ def make_cycle(number: int, forces_replacement: bool) -> list[Any]:
         {"type": "token.revoke", "name": temporary},
         {"type": "daemon.mark_in", "id": daemon_id + 1},
         {"type": "daemon.mark_down", "id": daemon_id + 1, "force": True},
-        # The first release stops marking daemons down when less than 30% of all are up.
         {"type": "daemon.remove", "id": daemon_id, "force": True},
         {"type": "daemon.mark_out", "id": daemon_id + 1, "force": True},
         {"type": "daemon.remove", "id": daemon_id + 1, "force": True},
@@ -137,18 +142,14 @@ def make_cycle(number: int, forces_replacement: bool) -> list[Any]:
 
 
 @contextlib.contextmanager
-def run_command_cycles(cluster: Cluster, first_number: int = 0, has_first_module: bool = False) -> Iterator[None]:
-    """Applies cycles through all members in turn. Afterwards, asserts that every member has the records of each.
-
-    `daemon.replace` has `force` only if the cluster starts on the module of release 0.1 or 0.2, which cannot guard it.
-    """
-    forces_replacement = has_first_module or cluster.run_program("--version").startswith("clustermapd 0.2.")
+def run_command_cycles(cluster: Cluster, first_number: int = 0) -> Iterator[None]:
+    """Applies cycles through all members in turn. Afterwards, asserts that every member has the records of each."""
     stop_event = threading.Event()
 
     def send_cycles() -> range:
         for number in itertools.count(first_number):
             with CommandSender(cluster, number, cluster.admin_token) as sender:
-                for command in make_cycle(number, forces_replacement):
+                for command in make_cycle(number):
                     answer = sender.resolve_command(command)
                     while answer.get("error", {}).get("retryable"):
                         time.sleep(0.05)

@@ -26,22 +26,15 @@ def _list_scope_daemons(invocation: Invocation, scope: str) -> list[Any]:
     return list(invocation.client.read_list("/v1/daemons", parameters)["items"])
 
 
-def _submit_command(invocation: Invocation, flag_command_type: str | None) -> Any:
-    """The module of release 0.2 has only the flag, so `flag_command_type` serves until the upgrade is finalized."""
+def _submit_command(invocation: Invocation) -> Any:
     fields = invocation.get_fields() | {"scope": _get_scope(invocation), "force": bool(invocation.options.force)}
     command: Any = {"type": invocation.operation.command_type} | fields
-    request_id = invocation.begin_write()
-    try:
-        return invocation.client.submit_command(command, request_id)
-    except RefusedError as error:
-        if flag_command_type is None or (error.code, error.field) != ("invalid_argument", "type"):
-            raise
-    return invocation.client.submit_command(command | {"type": flag_command_type, "flag": "noout"}, request_id)
+    return invocation.client.submit_command(command, invocation.begin_write())
 
 
 def enter_maintenance(invocation: Invocation) -> Any:
     try:
-        return _submit_command(invocation, "flag.set" if invocation.options.force else None)
+        return _submit_command(invocation)
     except (RefusedError, RejectedError) as error:
         if error.code != "unsafe_change":
             raise
@@ -59,7 +52,7 @@ def exit_maintenance(invocation: Invocation) -> Any:
 
     if not invocation.options.force:
         wait_until(invocation, "daemons_down", describe_obstacle)
-    return _submit_command(invocation, "flag.unset")
+    return _submit_command(invocation)
 
 
 def render_outcome(document: Any) -> list[str]:

@@ -123,22 +123,12 @@ def check_barriers_hold(history):
 
 
 def check_barriers_outlast_down_daemons(history):
-    """A barrier is reached only once each down daemon that lacks its epoch is stale, or knows that it is down.
-
-    A member in an `old_release` period runs release 0.2, which promises instead to name each such daemon.
-    """
+    """A barrier is reached only once each down daemon that lacks its epoch is stale, or knows that it is down."""
     for barrier in history.get_events("barrier"):
-        is_old_release = any(
-            period.member_id == barrier.member_id and period.start_time < barrier.start_time < period.time
-            for period in history.get_events("old_release")
-        )
         for daemon_id, held_epoch in barrier.held_epochs:
             changes = [change for change in history.daemon_changes[daemon_id] if change[0] <= barrier.answer_epoch]
             down_epochs = [epoch for (_, was_up), (epoch, is_up) in itertools.pairwise(changes) if was_up > is_up]
             if not down_epochs or changes[-1][1] or held_epoch >= barrier.epoch:
                 continue
-            if is_old_release:
-                yield daemon_id in barrier.unconfirmed_ids, ("daemon", daemon_id, "is not named in", barrier)
-            else:
-                stop_time = min(history.find_earliest_time(down_epochs[-1]), barrier.start_time) + MAX_AGE_S
-                yield barrier.time >= stop_time, ("daemon", daemon_id, "may serve until", stop_time, "after", barrier)
+            stop_time = min(history.find_earliest_time(down_epochs[-1]), barrier.start_time) + MAX_AGE_S
+            yield barrier.time >= stop_time, ("daemon", daemon_id, "may serve until", stop_time, "after", barrier)

@@ -130,20 +130,6 @@ class Workload(ClientGroup):
         )
 
 
-class UpgradeWorkload(Workload):
-    """For a cluster that starts on release 0.2. The command that only the new module knows is a real one."""
-
-    def _start_member_clients(self, member_id):
-        grant = make_grant(PRINCIPAL, PRINCIPAL)
-        self.context.apply_command(grant)
-        keys = grant["public_keys"]
-        self._registers.next_only_command = {"type": "client.set_keys", "name": PRINCIPAL, "public_keys": keys}
-        super()._start_member_clients(member_id)
-
-    def _start_scenario_clients(self):
-        super()._start_scenario_clients(has_maintenances=False)
-
-
 class PacingWorkload(Workload):
     """Has bulk writers and rate-limited daemons in place of the other daemons. It needs one standalone relay."""
 

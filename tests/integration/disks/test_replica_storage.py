@@ -205,10 +205,8 @@ def test_store_of_format_version_one_opens_and_takes_commands(create_cluster):
     cluster = create_cluster(member_count=1, start=False)
     [member] = cluster.members
     start_first_store(member)
-    status = read_replica_status(member)
-    assert (status.epoch, status.hash.hex()) == (6, "b44a1d0e83e552d82c85a69fee32a481003dbddd744884c0482430df309110c2")
-
-    assert member.send_request("POST", "/v1/upgrade/finalize").status == 200
+    epoch_hash = member.get("/v1/epochs/6").json["hash"]
+    assert epoch_hash == "b44a1d0e83e552d82c85a69fee32a481003dbddd744884c0482430df309110c2"
     create_daemons(cluster, [5])
     assert list_daemon_ids(member) == list(range(6))
     assert "create-0" in [item["request_id"] for item in member.get("/v1/commands").json["items"]]

@@ -1,21 +1,17 @@
 """`lost_epoch` is the epoch of its `daemon.mark_lost`, also behind large unresolved commands."""
 
 import json
-import os
 import signal
-import subprocess
 
 import pytest
 
 from harness import wait_until
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.poison import signal_apply_workers
+from harness.releases import OLD_PROGRAM, requires_release
 from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command
 from harness.tokens import create_token, hash_token
 from harness.upgrades import replace_program, transfer_leadership
 from integration.rest_api.test_final_outcomes import submit_commands
-from integration.upgrades.test_guard_upgrade import OLD_PROGRAM
-from integration.monitoring.test_silent_roles import cut_link
 
 MARK_LOST = {"type": "daemon.mark_lost", "id": 0, "force": True}
 
@@ -57,59 +53,20 @@ def test_full_epoch_stores_no_earlier_lost_epoch(create_cluster):
     assert member.cluster.apply_command(MARK_LOST)["epoch"] == get_lost_epoch(member)
 
 
-def create_old_cluster(create_cluster, member_count):
-    if "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ:
-        pytest.skip("needs the programs of an earlier release")
-    if not subprocess.check_output([OLD_PROGRAM, "--version"], text=True).startswith("clustermapd 0.4."):
-        pytest.skip("needs release 0.4")
-    return create_cluster(OLD_PROGRAM, member_count=member_count)
-
-
-def test_upgraded_member_forwards_no_mark_lost_to_a_leader_of_release_0_4(create_cluster):
-    old_member, new_member, _ = create_old_cluster(create_cluster, 3).members
-    replace_program(new_member, "clustermapd")
-    transfer_leadership(old_member)
-    wait_until(lambda: all(item["offered_module"] for item in new_member.get_status()["members"]), "every status")
-    result = mark_lost_after_batches(new_member, batch_count=2)
-    assert not result.HasField("error"), result
-    assert get_lost_epoch(new_member) == result.epoch
-
-
-@mark_known_issue("only a leader of release 0.4 is reachable, and the member that would take over lacks a majority")
-def test_mark_lost_on_an_upgraded_member_that_reaches_only_a_leader_of_release_0_4(create_cluster):
-    cluster = create_old_cluster(create_cluster, 4)
-    leader, new_member, *other_members = cluster.members
-    cluster.apply_command(make_daemon_command(0))
-    replace_program(new_member, "clustermapd")
-    for member in other_members:
-        cut_link(member, new_member)
-    wait_until(lambda: sum(item["reachable"] for item in new_member.get_status()["members"]) == 2, "the cut links")
-
-    def submit_under_leader():
-        leader.send_request("POST", "/v1/leader/transfer", {"member_id": leader.id})
-        response = new_member.send_command(MARK_LOST)
-        return response.status == 200 or "reaches no majority" in response.json["error"]["message"]
-
-    wait_until(submit_under_leader, "an answer other than no_quorum")
-    # A transfer to `new_member` would depose the leader and then fail.
-    items = wait_until(lambda: leader.get("/v1/commands?consistency=linearizable").json.get("items"), "the audit trail")
-    assert {"type": "leader.transfer", "member_id": new_member.id} not in [json.loads(item["body"]) for item in items]
-    is_applied = is_reached_within(lambda: new_member.send_command(MARK_LOST).status == 200, timeout_s=2)
-    check_promise(is_applied, "the member refuses daemon.mark_lost")
-
-
-@mark_known_issue("a leader of release 0.4 seals the epoch that `daemon.mark_lost` stores before its result")
-def test_lost_epoch_under_a_leader_of_release_0_4(create_cluster):
-    [member] = create_old_cluster(create_cluster, 1).members
+@requires_release
+@pytest.mark.parametrize("is_leader_upgraded", [False, True])
+def test_lost_epoch_in_a_mixed_cluster(create_cluster, is_leader_upgraded):
+    leader, member, _ = create_cluster(OLD_PROGRAM, member_count=3).members
+    replace_program(leader if is_leader_upgraded else member, "clustermapd")
+    transfer_leadership(leader)
     result = mark_lost_after_batches(member, batch_count=2)
     assert not result.HasField("error"), result
-    lost_epoch = get_lost_epoch(member)
-    check_promise(lost_epoch == result.epoch, f"lost_epoch is {lost_epoch}, and the command's epoch {result.epoch}")
+    assert get_lost_epoch(member) == result.epoch
 
 
-@mark_known_issue("a leader of release 0.4 also seals early for a `daemon.mark_lost` that it inherits")
-def test_lost_epoch_after_a_failover_to_release_0_4(create_cluster):
-    cluster = create_old_cluster(create_cluster, 3)
+@requires_release
+def test_lost_epoch_after_a_failover_to_the_previous_release(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
     new_member, *old_members = cluster.members
     replace_program(new_member, "clustermapd")
     transfer_leadership(new_member)
@@ -127,4 +84,4 @@ def test_lost_epoch_after_a_failover_to_release_0_4(create_cluster):
     lost_epoch = wait_until(lambda: get_lost_epoch(leader), "the result of daemon.mark_lost")
     [result] = leader.get("/v1/commands?order=desc&limit=1").json["items"]
     assert result["request_id"].encode() == commands[-1]["request_id"]
-    check_promise(lost_epoch == result["epoch"], f"lost_epoch is {lost_epoch}, and the command's is {result['epoch']}")
+    assert lost_epoch == result["epoch"]

@@ -1,6 +1,5 @@
 """The successor of a killed library, with or without the copy of its high-water mark."""
 
-import os
 import subprocess
 
 import pytest
@@ -8,14 +7,11 @@ import pytest
 from harness.epochs import advance_epoch
 from harness.library import list_mark_copies
 from harness.power_loss import mount_loop_disk, requires_root
-from integration.upgrades.test_release_upgrade import OLD_DRIVER
+from harness.releases import OLD_DRIVER, requires_release
 
 pytestmark = requires_root
 
 CONTAINER = ["unshare", "--ipc"]
-requires_release = pytest.mark.skipif(
-    "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)"
-)
 parametrize_wrapper = pytest.mark.parametrize("wrapper_command", [[], CONTAINER], ids=["host", "container"])
 parametrize_successor = pytest.mark.parametrize(
     "successor_program", ["client-driver", pytest.param(OLD_DRIVER, marks=requires_release)], ids=["current", "release"]

@@ -10,11 +10,10 @@ import pytest
 from clustermap.peering import DaemonProcess
 from clustermap.subscriber import Credentials, Subscriber
 from harness import wait_until
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.releases import OLD_PROGRAM, requires_release
 from harness.signed_hello import hash_name, send_relay_hello
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 from harness.upgrades import finalize_upgrade, replace_program, transfer_leadership
-from integration.restore.test_restore_limits import requires_release, select_release
 
 
 @contextlib.contextmanager
@@ -97,10 +96,7 @@ def cut_link(observer, member):
 
 def start_releases(create_cluster, releases):
     """Returns the leader, the observer and another follower. `releases` has `old` or `new` for those and any others."""
-    cluster = create_cluster(member_count=len(releases.split()), start=False)
-    for member in cluster.members if "old" in releases else []:
-        select_release(member)
-    cluster.start()
+    cluster = create_cluster(OLD_PROGRAM if "old" in releases else "clustermapd", member_count=len(releases.split()))
     for member, release in zip(cluster.members, releases.split()):
         if "old" in releases and release == "new":
             replace_program(member, "clustermapd")
@@ -110,8 +106,10 @@ def start_releases(create_cluster, releases):
 
 CONNECTED_RELEASES = [
     "new new new",
-    pytest.param("new new old", marks=requires_release),
-    pytest.param("old new old new", marks=requires_release),
+    *(
+        pytest.param(releases, marks=requires_release)
+        for releases in ("new new old", "old new old", "new old new", "old new new", "new old new old")
+    ),
 ]
 REQUIREMENT = {"type": "feature.require", "feature": "acting_sets"}
 
@@ -135,38 +133,13 @@ def test_feature_check_asks_a_member_that_only_the_leader_reaches(create_cluster
 
 
 @requires_release
-def test_feature_check_waits_for_a_member_that_only_an_old_leader_reaches(create_cluster):
-    leader, observer, member = start_releases(create_cluster, "old new old")
-    with connect_client_behind_cut_link(leader, observer, member):
-        # Each check takes 3 s, so these outlast the wait for a member that has failed.
-        for _ in range(5):
-            assert observer.send_command(REQUIREMENT).status == 503
-        assert "vm" in leader.send_command(REQUIREMENT).json["error"]["message"]
-
-
-@requires_release
-@mark_known_issue("a leader of 0.4 does not list the members that it reaches")
 def test_feature_check_passes_a_failed_member_under_an_old_leader(create_cluster):
     _, observer, member = start_releases(create_cluster, "old new old")
     member.kill()
-    is_applied = is_reached_within(lambda: observer.send_command(REQUIREMENT).status == 200, timeout_s=15)
-    check_promise(is_applied, "the follower refuses the requirement")
+    wait_until(lambda: observer.send_command(REQUIREMENT).status == 200, "the requirement")
 
 
-@requires_release
-@mark_known_issue("a gateway of 0.4 takes a member behind a cut link for a failed one")
-def test_feature_check_of_an_old_member_waits_for_a_member_that_only_the_leader_reaches(create_cluster):
-    leader, observer, member = start_releases(create_cluster, "new old new")
-    with connect_client_behind_cut_link(leader, observer, member):
-        is_applied = is_reached_within(lambda: observer.send_command(REQUIREMENT).status == 200, timeout_s=15)
-        check_promise(not is_applied, "the requirement is applied, although a client lacks the feature")
-
-
-OLD_ROUTE_MARKS = [requires_release, mark_known_issue("a member of 0.4 neither sends nor forwards an indirect message")]
-DISCONNECTED_RELEASES = [pytest.param(releases, marks=OLD_ROUTE_MARKS) for releases in ("new old new", "old new new")]
-
-
-@pytest.mark.parametrize("releases", CONNECTED_RELEASES + DISCONNECTED_RELEASES)
+@pytest.mark.parametrize("releases", CONNECTED_RELEASES)
 def test_barrier_counts_the_daemons_of_a_member_that_only_the_leader_reaches(create_cluster, releases):
     leader, observer, member = start_releases(create_cluster, releases)
     cluster = leader.cluster
@@ -191,7 +164,7 @@ def test_barrier_counts_the_daemons_of_a_member_that_only_the_leader_reaches(cre
             barrier = executor.submit(observer.get, f"/v1/barrier?epoch={epoch}&timeout_ms=8000")
             receive_updates_until(barrier.done, "the barrier's answer")
         assert leader.get("/v1/daemons?up=true").json["items"]
-        check_promise(barrier.result().status == 200, "the barrier succeeds")
+        assert barrier.result().status == 200
 
 
 def test_finalization_after_a_gateways_restart_is_refused_for_an_outdated_relay(create_cluster):

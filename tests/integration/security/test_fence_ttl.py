@@ -8,10 +8,9 @@ import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, mark_known_issue
+from harness.releases import OLD_PROGRAM, requires_release
 from harness.tokens import create_token
 from harness.upgrades import replace_program, transfer_leadership
-from integration.upgrades.test_guard_upgrade import OLD_PROGRAM
 
 TTL_S = 6
 
@@ -35,47 +34,32 @@ def commit_delayed_fence(cluster, ttl_s=TTL_S):
 
 
 def measure_delayed_fence(cluster):
-    """Returns the seconds to the fence's expiry from the restart, and from its answer."""
+    """Returns the seconds to the fence's expiry from the restart."""
     leader, restart_time = commit_delayed_fence(cluster)
-    answer_time = time.monotonic()
     for member in cluster.get_running_members():
         for process_id in member.find_process_ids("controller"):
             os.kill(process_id, signal.SIGKILL)
     wait_until(lambda: leader.get("/v1/blocklist?consistency=linearizable").json.get("items") == [], "the expiry")
-    return time.monotonic() - restart_time, time.monotonic() - answer_time
+    return time.monotonic() - restart_time
 
 
 def test_fence_that_is_open_at_a_crash_of_all_members_keeps_its_ttl(create_cluster):
-    time_since_restart_s, _ = measure_delayed_fence(create_cluster(member_count=3))
+    time_since_restart_s = measure_delayed_fence(create_cluster(member_count=3))
     assert time_since_restart_s >= TTL_S
 
 
-def create_old_cluster(create_cluster):
-    if "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ:
-        pytest.skip("needs CLUSTERMAP_RELEASE_DIRECTORY")
-    cluster = create_cluster(OLD_PROGRAM, member_count=3)
-    if not cluster.run_program("--version").startswith("clustermapd 0.4."):
-        pytest.skip("needs release 0.4")
-    return cluster
-
-
+@requires_release
 def test_fence_that_is_open_at_a_crash_keeps_its_ttl_before_the_finalization(create_cluster):
-    cluster = create_old_cluster(create_cluster)
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
     first, second, old_member = cluster.members
     for member in (first, second):
         replace_program(member, "clustermapd")
     transfer_leadership(first)
-    time_since_restart_s, _ = measure_delayed_fence(cluster)
+    time_since_restart_s = measure_delayed_fence(cluster)
     assert time_since_restart_s >= TTL_S
     old_member.start()
     cluster.wait_for_convergence()
     assert old_member.get("/v1/commands/fence").json["status"] == "applied"
-
-
-@mark_known_issue("release 0.4 counts a TTL from the proposal")
-def test_fence_that_is_open_at_a_crash_keeps_its_ttl_under_a_leader_of_release_0_4(create_cluster):
-    _, time_since_answer_s = measure_delayed_fence(create_old_cluster(create_cluster))
-    check_promise(time_since_answer_s >= TTL_S, "the outage counted against the TTL")
 
 
 def test_fence_expires_although_its_controller_restarts_within_each_ttl(create_cluster):

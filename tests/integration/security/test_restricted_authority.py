@@ -5,9 +5,7 @@ import contextlib
 import hashlib
 import os
 import struct
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -22,7 +20,6 @@ from harness.scripted_replica import get_message_type
 from harness.signed_hello import SignedConnection, send_relay_hello
 from harness.subscribers import boot_daemon, create_daemon, encode_public_key, grant_client, send_hello
 from harness.tokens import create_token
-from harness.upgrades import finalize_upgrade, replace_program, switch_module
 
 REQUESTS_PER_SECOND = 10_000
 REQUEST_BURST = 20_000
@@ -161,22 +158,6 @@ def test_undo_restores_an_enrolled_agent_with_its_need_for_proofs(cluster, is_re
     Clustermapctl(cluster).run_command(f"undo {log_index} --yes")
     with connect_as_agent(cluster) as agent:
         assert agent.receive_event().disconnect.code == "unsupported_version"
-
-
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY")
-def test_rollback_is_rejected_while_an_agent_needs_proofs(create_cluster):
-    old_program = str(Path(os.environ["CLUSTERMAP_RELEASE_DIRECTORY"]).absolute() / "bin/clustermapd")
-    if not subprocess.check_output([old_program, "--version"], text=True).startswith("clustermapd 0.4."):
-        pytest.skip("needs release 0.4")
-    cluster = create_cluster(old_program, member_count=1)
-    (member,) = cluster.members
-    replace_program(member, "clustermapd")
-    switch_module(member)
-    create_daemon(cluster, 0, host="storage")
-    enroll_agent(cluster, "storage", AGENT_PUBLIC_KEY)
-    assert "agent of host storage" in finalize_upgrade(member, rollback=True)["error"]["message"]
-    cluster.apply_command({"type": "daemon.remove", "id": 0, "force": True})
-    switch_module(member, rollback=True)
 
 
 @pytest.mark.parametrize("is_relay", [True, False], ids=["rack_relay", "enrolled_agent"])

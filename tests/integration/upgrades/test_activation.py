@@ -8,7 +8,7 @@ from harness import wait_until
 from harness.floods import create_wide_pools, make_grants
 from harness.load import BackgroundLoad, list_items
 from harness.replica_connection import create_daemons, list_daemon_ids, repair_records
-from harness.upgrades import check_equal_results, finalize_upgrade, replace_program, start_first_store, switch_module
+from harness.upgrades import check_equal_results, finalize_upgrade, replace_program, switch_module
 
 FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
 CLIENT_COUNT = 20_000
@@ -165,21 +165,3 @@ def test_an_unprepared_activation_adds_an_index_in_steps_and_a_rollback_removes_
     assert member.get("/v1/upgrade").json["active_module"] == old_module
     assert count_records(member) == record_count + len(load.samples) + 3
     assert finalize_upgrade(member, rollback=True)["error"]["code"] == "failed_precondition"
-
-
-def test_rollback_to_a_module_of_the_first_host_interface(create_cluster):
-    cluster = create_cluster(member_count=1, start=False)
-    [member] = cluster.members
-    start_first_store(member)
-    old_module = member.get_status()["active_module"]
-    budget = {"max_records": 1_000_000}
-    assert member.send_request("POST", "/v1/budget", budget).json["error"]["code"] == "failed_precondition"
-
-    for daemon_id in (5, 7):
-        assert finalize_upgrade(member)["status"] == "applied"
-        assert member.send_request("POST", "/v1/budget", budget).status == 200
-        create_daemons(cluster, [daemon_id])
-        assert finalize_upgrade(member, rollback=True)["status"] == "applied"
-        assert member.get("/v1/upgrade").json["active_module"] == old_module
-        create_daemons(cluster, [daemon_id + 1])
-    assert list_daemon_ids(member) == list(range(9))

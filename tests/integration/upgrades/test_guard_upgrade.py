@@ -1,25 +1,15 @@
 """Guarded commands need no `force` while a cluster has members of the previous release."""
 
 import contextlib
-import os
-import subprocess
-from pathlib import Path
 
-import pytest
-
+from harness.releases import OLD_PROGRAM, requires_release
 from harness.reporting_fleet import ReportingFleet, get_outcome, make_command
 from harness.upgrades import replace_program, transfer_leadership
 
-OLD_PROGRAM = str(Path(os.environ.get("CLUSTERMAP_RELEASE_DIRECTORY", "")).absolute() / "bin/clustermapd")
-
-pytestmark = pytest.mark.skipif(
-    "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)"
-)
+pytestmark = requires_release
 
 
 def test_gateways_and_controllers_of_either_release_guard_commands(create_cluster):
-    if subprocess.check_output([OLD_PROGRAM, "--version"], text=True).startswith("clustermapd 0.2."):
-        pytest.skip("the module of release 0.2 checks no evidence")
     with contextlib.closing(ReportingFleet(create_cluster(OLD_PROGRAM, member_count=3))) as fleet:
         fleet.start_recorded_reports()
         old_member, new_member = fleet.leader, fleet.followers[0]

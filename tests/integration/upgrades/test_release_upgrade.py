@@ -1,4 +1,4 @@
-"""This build beside the binaries and libraries of an earlier release, which scripts/build-release makes."""
+"""This build beside the binaries and libraries of the previous release, which scripts/build-release makes."""
 
 import contextlib
 import itertools
@@ -11,12 +11,13 @@ from pathlib import Path
 import pytest
 
 from clustermap.subscriber import Subscriber
-from harness import BINARY_DIRECTORY, wait_until
-from harness.agents import Agent, Host, create_key_file
+from harness import wait_until
+from harness.agents import Agent, Host
 from harness.cluster import LIBRARY_FILE
 from harness.library import LineProcess, wait_for_updates
 from harness.load import BackgroundLoad
 from harness.poison import EXPECTED_FAULTS, make_unique_poison
+from harness.releases import OLD_DRIVER, OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.subscribers import create_daemon, grant_client
 from harness.upgrades import (
     boot_and_fail_daemon,
@@ -31,9 +32,6 @@ from harness.upgrades import (
     transfer_leadership,
 )
 
-RELEASE_DIRECTORY = Path(os.environ.get("CLUSTERMAP_RELEASE_DIRECTORY", "")).absolute()
-OLD_PROGRAM = str(RELEASE_DIRECTORY / "bin/clustermapd")
-OLD_DRIVER = RELEASE_DIRECTORY / "bin/client-driver"
 NEW_PROGRAM = "clustermapd"
 # Answers each line with its epoch and hash. Subscriber raises on a hash mismatch or an epoch that does not increase.
 PYTHON_SUBSCRIBER = """
@@ -46,27 +44,10 @@ while True:
         input()
         print(subscriber.state.epoch, subscriber.state.hash.hex(), subscriber.is_stale(), flush=True)
 """
-KEY = "A" * 42 + "E="
-# Release 0.2 lacks these.
-NEW_COMMANDS = [
-    {"type": "agent.add", "host": "racked", "public_key": KEY, "rack": "rack0"},
-    {"type": "token.create", "name": "a", "role": "enroller", "token_sha256": "1" * 64},
-    {"type": "token.rotate", "name": "a", "token_sha256": "2" * 64},
-    {"type": "client.set_keys", "name": "probe-20", "public_keys": [KEY]},
-    {"type": "maintenance.enter", "scope": "rack:rack0", "force": True},
-]
+# The module of the previous release lacks this type.
+NEW_COMMAND = {"type": "daemon.release_disk", "id": 999}
 
-pytestmark = pytest.mark.skipif(
-    "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)"
-)
-
-
-def read_old_version():
-    return subprocess.check_output([OLD_PROGRAM, "--version"], text=True).removeprefix("clustermapd ")
-
-
-def is_release_0_2():
-    return read_old_version().startswith("0.2.")
+pytestmark = requires_release
 
 
 def start_relay(relay, program):
@@ -104,8 +85,6 @@ class Deployment(contextlib.ExitStack):
         self.next_daemon_id = 10
         self.daemon_ids = set()
         self.drivers = []
-        self.is_from_before_0_4 = read_old_version().startswith(("0.2.", "0.3."))
-        # In release 0.2, the first uses a member's peer port, so it is upgraded before the members.
         self.top_relay = cluster.add_relay("top")
         self.leaf_relay = cluster.add_relay("leaf", "--upstream", self.top_relay.address)
         for relay in cluster.relays:
@@ -128,7 +107,6 @@ class Deployment(contextlib.ExitStack):
                     driver = start_program(program)
                     driver.instance_id = driver.call_method("open_client", **options, **identity)
                     driver.is_daemon, driver.has_agent = "daemon_id" in identity, bool(agent_program)
-                    driver.is_new = program != OLD_DRIVER
                     if driver.is_daemon:
                         driver.call_method("boot_daemon", addresses=["192.0.2.1:6800"])
                     self.drivers.append(driver)
@@ -161,19 +139,7 @@ class Deployment(contextlib.ExitStack):
 
     def has_all_sessions(self, member):
         sessions = {(session["instance_id"], "agent" in session) for session in list_sessions(member)}
-        return all(
-            (driver.instance_id, driver.has_agent and not self.has_refused_relay_signature(driver)) in sessions
-            for driver in self.drivers
-        )
-
-    def has_refused_relay_signature(self, driver):
-        """Below a relay or a member from before 0.4, a relay may sign the agent's credential, which a new library
-        refuses. It then connects directly."""
-        if not self.is_from_before_0_4 or not driver.is_new:
-            return False
-        if all(node.program != OLD_PROGRAM for node in [*self.cluster.members, *self.cluster.relays]):
-            return False
-        return "not by a member" in driver.call_method("get_status")["error_message"]
+        return all((driver.instance_id, driver.has_agent) in sessions for driver in self.drivers)
 
     def read_python_state(self, first_epoch):
         epoch, epoch_hash, is_stale = self.python_subscriber.exchange_line("").split()
@@ -203,15 +169,11 @@ def deployment(cluster, start_program, python_subscriber, key_file, public_key):
 
 
 def check_new_requests_are_refused(cluster):
-    if not is_release_0_2():
-        return
     for member in cluster.members:
-        for command in NEW_COMMANDS:
-            response = member.send_command(command)
-            assert response.status >= 400 and "log_index" not in response.json, (member.id, command, response.body)
+        assert member.send_command(NEW_COMMAND).json["error"]["field"] == "type", member.id
 
 
-def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
+def test_upgrade_and_rollback_under_load_lose_nothing(cluster, deployment):
     members, top_relay, leaf_relay = cluster.members, deployment.top_relay, deployment.leaf_relay
     # This leaves daemons without features up, so that the splits of the cycles require none.
     deployment.check_service()
@@ -241,59 +203,25 @@ def test_upgrade_and_rollbacks_under_load_lose_nothing(cluster, deployment):
         switch_module(members[0])
         deployment.check_service()
 
-        switch_module(members[0], rollback=True)
-        start_relay(leaf_relay, OLD_PROGRAM)
-        for member in members:
-            replace_program(member, OLD_PROGRAM)
-            deployment.check_service()
-
-        start_relay(leaf_relay, NEW_PROGRAM)
-        for member in members:
-            replace_program(member, NEW_PROGRAM)
-        switch_module(members[0])
-        deployment.check_service()
-
     assert load.get_failures() == []
     for member in members:
         load.check_writes(member)
     deployment.check_histories()
     check_equal_results(cluster)
-    for command in NEW_COMMANDS:
-        cluster.apply_command(command)
+    assert members[0].send_command(NEW_COMMAND).json["error"]["code"] == "not_found"
     deployment.check_service()
 
 
-def test_finalization_and_rollback_change_no_visible_record(cluster):
+def test_finalization_changes_no_visible_record(cluster):
     with run_command_cycles(cluster):
         boot_and_fail_daemon(cluster, cluster.members[0].subscriber_port, 0)
     member = cluster.members[0]
     expected = list_records(member)
     for upgraded_member in cluster.members:
         replace_program(upgraded_member, NEW_PROGRAM)
-    for fields in ({}, {"rollback": True}):
-        switch_module(member, **fields)
-        for path, items in list_records(member).items():
-            assert contains_fields(items, expected[path]), (path, items, expected[path])
-
-
-def test_old_binaries_that_return_before_the_rollback_are_repaired_by_a_finalization(cluster):
-    members = cluster.members
-    for member in members:
-        replace_program(member, NEW_PROGRAM)
-    switch_module(members[0])
-    with run_command_cycles(cluster):
-        boot_and_fail_daemon(cluster, members[0].subscriber_port, 0)
-    expected = list_records(members[0])
-    for member in members:
-        replace_program(member, OLD_PROGRAM)
-    switch_module(members[0])
-    for path, items in list_records(members[0]).items():
-        assert contains_fields(expected[path], items), path
-    with run_command_cycles(cluster, first_number=100):
-        for member in members:
-            replace_program(member, NEW_PROGRAM)
-        switch_module(members[0])
-    assert members[0].send_request("POST", "/v1/upgrade/finalize", {"rollback": True}).status == 200
+    switch_module(member)
+    for path, items in list_records(member).items():
+        assert contains_fields(items, expected[path]), (path, items, expected[path])
 
 
 def test_members_are_added_and_removed_in_a_mixed_cluster(cluster, deployment):
@@ -315,7 +243,6 @@ def test_members_are_added_and_removed_in_a_mixed_cluster(cluster, deployment):
         replace_program(member, NEW_PROGRAM)
     start_relay(deployment.leaf_relay, NEW_PROGRAM)
     switch_module(new_member)
-    switch_module(new_member, rollback=True)
     deployment.check_service()
     check_equal_results(cluster)
 
@@ -333,39 +260,6 @@ def test_both_releases_compute_the_same_faults(create_cluster):
             assert (answer["status"], answer["error"]["fault"]) == ("rejected", EXPECTED_FAULTS[kind])
     cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})
     check_equal_results(cluster)
-
-
-def test_daemon_serves_by_peering_only_after_a_boot_that_follows_the_finalization(create_cluster, tmp_path):
-    if not is_release_0_2():
-        pytest.skip("daemons serve by peering since release 0.3")
-    cluster = create_cluster(OLD_PROGRAM, member_count=1)
-    [member] = cluster.members
-    create_daemon(cluster, 0, public_key=create_key_file(tmp_path / "key.pem"))
-    command = [BINARY_DIRECTORY / "object-store-daemon", cluster.client_config_file, tmp_path / "key.pem"]
-    command += [tmp_path / "data", "0", f"127.0.0.1:{cluster.ports.allocate_ports()}"]
-
-    @contextlib.contextmanager
-    def run_daemon():
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as daemon:
-            try:
-                assert daemon.stdout.readline() == "up\n"
-                yield member.get("/v1/daemons/0").json["item"]
-            finally:
-                daemon.terminate()
-
-    for program in (OLD_PROGRAM, NEW_PROGRAM):
-        replace_program(member, program)
-        with run_daemon() as item:
-            assert item["up"] and "serves_by_peering" not in item
-    switch_module(member)
-
-    def try_boot_by_peering():
-        """The controller omits a rejected field for a few seconds."""
-        with run_daemon() as item:
-            return "serves_by_peering" in item and finalize_upgrade(member, rollback=True)
-
-    assert "daemon 0 serves by peering" in wait_until(try_boot_by_peering, "the boot")["error"]["message"]
-    wait_until(lambda: finalize_upgrade(member, rollback=True)["status"] == "applied", "the rollback")
 
 
 def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_program, monkeypatch):
@@ -395,7 +289,7 @@ def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_pr
 
 
 def test_old_and_new_libraries_share_an_agent_whose_topology_is_large(create_cluster, start_program, monkeypatch):
-    """The agent splits the buckets of such a topology only until the old library attaches."""
+    """The agent splits the buckets of such a topology."""
     cluster = create_cluster(member_count=1)
     daemons = [{"type": "daemon.create", "id": id, "host": f"h{id}", "rack": "r", "weight": 1} for id in range(5000)]
     with Host(cluster, "host0") as host:
