@@ -1,4 +1,4 @@
-// Measures an agent's CPU time for an epoch with one reweight, and a placement afterwards, with both bucket layouts.
+// Measures an agent's CPU time for an epoch with one reweight, and a placement afterwards.
 #include <fmt/core.h>
 
 #include <ctime>
@@ -28,7 +28,7 @@ struct Measurement {
   double placement_us = std::numeric_limits<double>::max();
 };
 
-Measurement measure_reweights(DaemonId host_count, client::BucketLayout layout) {
+Measurement measure_reweights(DaemonId host_count) {
   test::EpochBuilder builder;
   for (DaemonId id = 0; id < host_count; ++id) builder.put_object(test::make_daemon(id, 1));
   builder.put_object(test::make_pool(1, kPgCount, 3));
@@ -39,7 +39,7 @@ Measurement measure_reweights(DaemonId host_count, client::BucketLayout layout) 
     fb::DaemonT daemon = test::make_daemon(random() % host_count, 1);
     daemon.weight += index;
     builder.put_object(daemon);
-    map = client::advance_map(map, builder.seal_delta(), {}, layout);
+    map = client::advance_map(map, builder.seal_delta());
     writer.publish_epoch(map.get_state().contents);
   };
   apply_reweight(0);
@@ -47,26 +47,21 @@ Measurement measure_reweights(DaemonId host_count, client::BucketLayout layout) 
   return {map, epoch_us};
 }
 
-// The layouts alternate, and the least time of each counts.
-void measure_layouts(DaemonId host_count) {
-  Measurement unsplit = measure_reweights(host_count, client::BucketLayout::kUnsplit);
-  Measurement split = measure_reweights(host_count, client::BucketLayout::kSplit);
+// The least time of a placement counts.
+void measure_topology(DaemonId host_count) {
+  Measurement measurement = measure_reweights(host_count);
+  const auto locate_pg = [&](uint32_t index) { measurement.map.locate_pg(1, index % kPgCount); };
   for (int round = 0; round < kPlacementRoundCount; ++round) {
-    for (Measurement* measurement : {&unsplit, &split}) {
-      const auto locate_pg = [&](uint32_t index) { measurement->map.locate_pg(1, index % kPgCount); };
-      measurement->placement_us =
-          std::min(measurement->placement_us, measure_mean_us(2'000'000 / host_count, locate_pg));
-    }
+    measurement.placement_us = std::min(measurement.placement_us, measure_mean_us(2'000'000 / host_count, locate_pg));
   }
-  fmt::print("| {} | {:.1f} | {:.1f} | {:.2f} | {:.2f} |\n", host_count, unsplit.epoch_us, split.epoch_us,
-             unsplit.placement_us, split.placement_us);
+  fmt::print("| {} | {:.1f} | {:.2f} |\n", host_count, measurement.epoch_us, measurement.placement_us);
 }
 
 }  // namespace
 
 int main() try {
-  fmt::print("| hosts | epoch, unsplit, us | split | placement, unsplit, us | split |\n");
-  for (const DaemonId host_count : {200, 8000, 40'000, 100'000}) measure_layouts(host_count);
+  fmt::print("| hosts | epoch, us | placement, us |\n");
+  for (const DaemonId host_count : {200, 8000, 40'000, 100'000}) measure_topology(host_count);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

@@ -117,10 +117,6 @@ class Agent final : Environment, client::SessionListener {
     return is_new_generation;
   }
 
-  bool publish_unsplit_buckets() override {
-    return indexer_.try_merge_buckets() && store_.publish_epoch(indexer_.get_map().get_state().contents);
-  }
-
   pb::AttachmentEvent::IndexedEpochs encode_indexed_epochs() const override {
     pb::AttachmentEvent::IndexedEpochs epochs;
     epochs.set_first(indexer_.get_indexed_epochs().first);

@@ -39,10 +39,6 @@ feed::TimePoint Dispatcher::handle_opening() {
 }
 
 void Dispatcher::add_subscriber(SubscriberId id, Application application) {
-  if (!application.reads_split_buckets && environment_.publish_unsplit_buckets()) {
-    leave_generation();
-    send_all_pending_events();
-  }
   const feed::TimePoint now = environment_.get_time();
   const bool may_be_admitted = confirmation_time_ >= application.opening_time;
   pending_admissions_.emplace(id, PendingAdmission{std::move(application), now});

@@ -19,7 +19,6 @@ struct Application {
   int64_t connected_at_ms = 0;
   feed::TimePoint opening_time = feed::TimePoint::max();  // The result of Dispatcher::handle_opening().
   bool requests_generations = false;
-  bool reads_split_buckets = true;
   bool has_reliable_mark = false;  // As in the hello.
 };
 

@@ -28,9 +28,6 @@ class Environment {
   virtual void start_generation() = 0;
   // Returns true if `epoch` is in a new generation, which the store starts by itself to reclaim space.
   virtual bool publish_epoch(const feed::VerifiedEpochPtr& epoch) = 0;
-  // Publishes the newest epoch again, and all later ones, with client::BucketLayout::kUnsplit. Returns as
-  // publish_epoch() does.
-  virtual bool publish_unsplit_buckets() = 0;
   // Locates the newest epoch in the current generation.
   virtual std::string encode_roots() const = 0;
   virtual pb::AttachmentEvent::IndexedEpochs encode_indexed_epochs() const = 0;

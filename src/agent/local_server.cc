@@ -177,6 +177,9 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
       return Error{ErrorCode::kMalformed, "the hello has neither daemon_id nor client_name"};
     }
     if (const Status status = feed::check_hello(hello, server_.cluster_id_); !status) return status.error();
+    if (!message.reads_split_buckets()) {
+      return Error{ErrorCode::kUnsupportedVersion, "an agent serves no library of release 0.3 or earlier; upgrade it"};
+    }
     const std::string signed_message =
         make_attachment_hello_message(challenge_, server_.listener_.socket_id, signed_hello.hello());
     if (!net::verify_signature(hello.public_key(), signed_message, signed_hello.signature())) {
@@ -187,7 +190,6 @@ class LocalServer::Connection final : public net::LocalSocket::Owner {
                             .held_hash = hello.hash(),
                             .connected_at_ms = net::get_unix_time_ms(),
                             .opening_time = opening_time_,
-                            .reads_split_buckets = message.reads_split_buckets(),
                             .has_reliable_mark = hello.has_reliable_mark()};
     application.requests_generations = message.requests_generations();
     feed::decode_identity(hello, application.reader.identity);

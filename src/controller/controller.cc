@@ -5,6 +5,7 @@
 #include <csignal>
 #include <random>
 
+#include "base/evidence.h"
 #include "base/generation.h"
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
@@ -14,7 +15,6 @@
 #include "controller/source_tracker.h"
 #include "controller/split_stepper.h"
 #include "controller/status_monitor.h"
-#include "module/evidence.h"
 #include "protocol/quarantine.h"
 #include "replica_client/replica_client.h"
 

@@ -4,9 +4,9 @@
 
 #include "base/check.h"
 #include "base/generation.h"
-#include "feed/release.h"
 #include "os/fork_blocker.h"
 #include "protocol/framing.h"
+#include "protocol/release.h"
 
 namespace clustermap::feed {
 namespace {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/generation.h"
+#include "protocol/release.h"
 #include "replica/node.h"
 
 namespace clustermap::replica {
@@ -44,6 +45,8 @@ pb::MemberStatus Node::make_member_status() const {
   const paxos::State role = core_->get_state();
   const pb::PaxosMember* member = context_.find_member(options_.member_id);
   pb::MemberStatus status;
+  status.set_release(std::string(get_release()));
+  status.set_capabilities(kOwnCapabilities);
   status.set_offered_module(options_.offered_module_hash);
   status.set_epoch(is_suspect() ? EpochNumber{} : get_published_state().epoch);
   status.set_has_start_permit(store_.get_installed_epoch() == 0 && host_.has_start_permit());
@@ -90,6 +93,7 @@ pb::ReplicaStatus Node::get_status() const {
     member.set_id(id);
     member.set_address(configured.address());
     member.set_reachable(context_.is_reachable(id));
+    member.set_release(reported.release());
     member.set_offered_module(reported.offered_module());
     member.set_epoch(reported.epoch());
     member.set_key_sha256(reported.key_sha256());

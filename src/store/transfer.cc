@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/generation.h"
 #include "protocol/quarantine.h"
 #include "records/sha256.h"
 
@@ -186,6 +187,7 @@ Result<pb::TransferChunk> TransferSender::finish_chunk(const pb::TransferRequest
     if (!*has_all_rows_ || !add_appended_rows(store.get_history(), chunk)) return chunk;
     first_required_rows_.reset();
     StateSnapshot snapshot = store.take_snapshot();
+    if (has_generation(snapshot.sealed.records)) chunk.set_format_version(kGenerationFormatVersion);
     for (pb::SeriesRange& range : *snapshot.state.mutable_series()) range.clear_earlier_rows();
     snapshot.state.clear_next_archive_digest();
     snapshot_id_ = request.request_number();
@@ -270,7 +272,7 @@ bool TransferReceiver::adopt_ranges(pb::ReplicatedState& state) const {
 
 Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     pb::TransferChunk chunk, const RowHandler& on_row, const ArchivePageHandler& on_archive_page) {
-  if (chunk.format_version() != kFormatVersion) {
+  if (chunk.format_version() != kFormatVersion && chunk.format_version() != kGenerationFormatVersion) {
     return Error{ErrorCode::kUnsupportedVersion, fmt::format("the snapshot has store format version {}, expected {}",
                                                              chunk.format_version(), kFormatVersion)};
   }

@@ -5,7 +5,7 @@ from typing import Any
 
 from clustermapctl.output import SHORT_HASH_LENGTH, format_count, format_fields, format_table, format_value, get_label
 
-_MEMBER_COLUMNS = "id address state reachable epoch offered_module"
+_MEMBER_COLUMNS = "id address state reachable epoch release offered_module"
 _IDENTITY_FIELDS = ("id", "name", "pool", "pg", "flag", "scope", "key", "address", "client")
 
 

@@ -50,13 +50,6 @@ bool EpochIndexer::try_advance(bool has_caught_up, feed::TimePoint now) {
   return is_advanced;
 }
 
-bool EpochIndexer::try_merge_buckets() {
-  if (bucket_layout_ == BucketLayout::kUnsplit) return false;
-  map_ = merge_buckets(map_);
-  bucket_layout_ = BucketLayout::kUnsplit;
-  return true;
-}
-
 bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, const MapCache* cache) try {
   if (state_ != State::kFollowing) epoch = remove_delta(epoch);
   const bool was_tried = trials_.run_trial(map_, *epoch);
@@ -64,7 +57,7 @@ bool EpochIndexer::try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, 
     marked_cache_ = cache;
     return false;
   }
-  run_indexing([&] { map_ = advance_map(map_, epoch, {}, bucket_layout_); }, kCpuLimit, on_failure_);
+  run_indexing([&] { map_ = advance_map(map_, epoch); }, kCpuLimit, on_failure_);
   if (!epoch->delta || map_.get_epoch() != indexed_epochs_.last + 1) indexed_epochs_.first = map_.get_epoch();
   indexed_epochs_.last = map_.get_epoch();
   epoch_ = std::move(epoch);

@@ -32,8 +32,6 @@ class EpochIndexer {
   void add_epoch(VerifiedEpochPtr epoch);
   // Returns true if the newest epoch has now become get_map(). Call it whenever the session's status has changed too.
   bool try_advance(bool has_caught_up, feed::TimePoint now);
-  // Gives get_map() and all later maps BucketLayout::kUnsplit. Returns false if it has done so before.
-  bool try_merge_buckets();
 
   // Empty unless the cached epoch was not indexed, and no other has been since.
   std::string describe_unused_cache() const {
@@ -67,7 +65,6 @@ class EpochIndexer {
   bool try_index_epoch(VerifiedEpochPtr epoch, feed::TimePoint now, const MapCache* cache = nullptr);
 
   State state_;
-  BucketLayout bucket_layout_ = BucketLayout::kSplit;
   std::function<void()> on_failure_;
   IndexTrials trials_;
   ClusterMap map_;

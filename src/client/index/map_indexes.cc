@@ -155,7 +155,7 @@ IndexSources build_indexes(RecordSet& output, const IndexInput& input) {
   const RecordSet stored = input.is_skipped ? RecordSet() : output;
   TopologyIndexEditor topologies(stored);
   select_topologies(records, topologies);
-  topologies.write_index(output, input.bucket_layout);
+  topologies.write_index(output);
   return sources;
 }
 
@@ -180,7 +180,7 @@ IndexSources update_indexes(RecordSet& output, const IndexInput& input, const De
   };
   if (needs_index(Section::kTopology, changes.has_pool_change || changes.topologies.has_changes())) {
     if (changes.has_pool_change) select_topologies(records, changes.topologies);
-    changes.topologies.write_index(output, input.bucket_layout);
+    changes.topologies.write_index(output);
   }
   if (needs_index(Section::kPools, changes.has_pool_change)) {
     write_pool_names(output, records, find_index<PoolNames>(base.output, Section::kPools));

@@ -20,7 +20,6 @@ struct IndexInput {
   const RecordReader& records;
   SectionMask sections;
   const RecordFilter& is_skipped;  // Unless empty, the records that count as absent and are never decoded.
-  BucketLayout bucket_layout = BucketLayout::kSplit;
 };
 // The input and the results of the previous epoch.
 struct IndexBase {

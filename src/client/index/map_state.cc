@@ -2,14 +2,13 @@
 
 namespace clustermap::client {
 
-ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped,
-                       BucketLayout bucket_layout) {
+ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped) {
   const auto state = std::make_shared<ClusterMap::State>(epoch->state);
   if (epoch->delta) state->delta = {epoch, &*epoch->delta};
   ClusterMap map(state);
   const RecordSet& previous_records = previous.get_state().contents.records;
   const IndexSources& sources = previous.get_state().index_sources;
-  const IndexInput input{epoch->state.records, epoch->state.sections, is_skipped, bucket_layout};
+  const IndexInput input{epoch->state.records, epoch->state.sections, is_skipped};
   RecordSet& output = state->contents.records;
   state->index_sources =
       updates_indexes(previous, *epoch)
@@ -22,12 +21,6 @@ bool updates_indexes(const ClusterMap& previous, const VerifiedEpoch& epoch) {
   const ClusterMap::State& state = previous.get_state();
   return state.index_sources && epoch.delta && state.contents.epoch + 1 == epoch.state.epoch &&
          state.contents.sections == epoch.state.sections;
-}
-
-ClusterMap merge_buckets(const ClusterMap& map) {
-  const auto state = std::make_shared<ClusterMap::State>(map.get_state());
-  TopologyIndexEditor(map.get_state().contents.records).write_index(state->contents.records, BucketLayout::kUnsplit);
-  return ClusterMap(state);
 }
 
 ClusterMap make_map(EpochState contents, std::optional<Delta> delta) {

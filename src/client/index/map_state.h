@@ -22,16 +22,11 @@ struct EpochRange {
 };
 
 // Takes time in proportion to the delta of `epoch` if that follows `previous`. Scans the daemons after a gap, after
-// a map from a store, and when a pool uses a new device class. `is_skipped` and `bucket_layout` are those of
-// IndexInput.
-ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped = {},
-                       BucketLayout bucket_layout = BucketLayout::kSplit);
+// a map from a store, and when a pool uses a new device class. `is_skipped` is that of IndexInput.
+ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped = {});
 
 // Whether advance_map() reads only the delta of `epoch`, instead of building the indexes anew.
 bool updates_indexes(const ClusterMap& previous, const VerifiedEpoch& epoch);
-
-// Returns `map` with BucketLayout::kUnsplit. Decodes no record.
-ClusterMap merge_buckets(const ClusterMap& map);
 
 // `contents` must have its indexes, as an epoch from an agent's store does. `delta` is the one that led to it.
 ClusterMap make_map(EpochState contents, std::optional<Delta> delta = std::nullopt);

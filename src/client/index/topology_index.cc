@@ -153,20 +153,17 @@ void rebuild_buckets(Segment& segment, TopologyView& view, std::span<const Chang
   }
 }
 
-unsigned choose_split_bit_count(size_t host_count, BucketLayout layout) {
-  return layout == BucketLayout::kUnsplit
-             ? 0
-             : std::bit_width(host_count / (TopologyView::kGroupCount * kMaxHostsPerBucket));
+// A large topology has so many buckets that their size, and the cost of a change, is bounded.
+unsigned choose_split_bit_count(size_t host_count) {
+  return std::bit_width(host_count / (TopologyView::kGroupCount * kMaxHostsPerBucket));
 }
 
 const TopologyView* append_topology(Segment& segment, std::string_view device_class, const TopologyView* stored,
-                                    std::span<const Change> changes, BucketLayout layout) {
+                                    std::span<const Change> changes) {
   TopologyView view = stored != nullptr ? *stored : TopologyView();
-  const unsigned split_bit_count = choose_split_bit_count(view.get_host_count() + count_hosts(changes), layout);
+  const unsigned split_bit_count = choose_split_bit_count(view.get_host_count() + count_hosts(changes));
   // Buckets that have become small stay until the next compaction, so no sequence of changes rebuilds them often.
-  const bool has_usable_buckets = layout == BucketLayout::kUnsplit ? view.get_split_bit_count() == 0
-                                                                   : view.get_split_bit_count() >= split_bit_count;
-  if (stored != nullptr && segment.contains(stored) && has_usable_buckets) {
+  if (stored != nullptr && segment.contains(stored) && view.get_split_bit_count() >= split_bit_count) {
     if (changes.empty()) return stored;
     update_buckets(segment, view, changes);
   } else {
@@ -174,12 +171,6 @@ const TopologyView* append_topology(Segment& segment, std::string_view device_cl
     rebuild_buckets(segment, view, changes, split_bit_count);
   }
   return append_object(segment, view);
-}
-
-bool has_split_topology(const RecordSet& records) {
-  const TopologyViews* views = find_views(records);
-  return views != nullptr &&
-         std::ranges::any_of(*views, [](const auto& view) { return view.data()->get_split_bit_count() > 0; });
 }
 
 // Calls `visit` with the device class of each topology that would contain `daemon`.
@@ -244,12 +235,11 @@ std::vector<std::string_view> TopologyIndexEditor::list_base_classes() const {
   return device_classes;
 }
 
-void TopologyIndexEditor::write_index(RecordSet& output, BucketLayout layout) {
+void TopologyIndexEditor::write_index(RecordSet& output) {
   const std::vector<std::string_view> base_classes = list_base_classes();
   const std::vector<std::string_view>& device_classes = device_classes_ ? *device_classes_ : base_classes;
   if (device_classes.empty() && output.find_index(Section::kTopology) == nullptr) return;
   if (changes_.empty() && device_classes == base_classes &&
-      (layout == BucketLayout::kSplit || !has_split_topology(base_)) &&
       output.try_restore_index(Section::kTopology, find_views(base_))) {
     return;
   }
@@ -264,7 +254,7 @@ void TopologyIndexEditor::write_index(RecordSet& output, BucketLayout layout) {
       max_byte_count += view->get_host_count() * kMaxBytesPerHost + view->get_daemon_count() * sizeof(Daemon) +
                         view->get_bucket_count() * sizeof(Bucket);
     }
-    const size_t max_bucket_count = TopologyView::kGroupCount << choose_split_bit_count(max_host_count, layout);
+    const size_t max_bucket_count = TopologyView::kGroupCount << choose_split_bit_count(max_host_count);
     max_byte_count += 2 * sizeof(TopologyView) + device_class.size() + max_bucket_count * sizeof(Bucket);
   }
   for (auto& [device_class, changes] : changes_) {
@@ -279,8 +269,7 @@ void TopologyIndexEditor::write_index(RecordSet& output, BucketLayout layout) {
     for (size_t index = 0; index < device_classes.size(); ++index) {
       const auto position = changes_.find(device_classes[index]);
       const auto changes = position == changes_.end() ? std::span<const Change>() : position->second;
-      views.emplace_back(
-          std::span(append_topology(segment, device_classes[index], stored_views[index], changes, layout), 1));
+      views.emplace_back(std::span(append_topology(segment, device_classes[index], stored_views[index], changes), 1));
     }
     return append_object(segment, TopologyViews(append_objects(segment, views)));
   });

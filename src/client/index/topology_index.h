@@ -10,11 +10,6 @@
 // The index of the topology section: one TopologyView for each device class that a pool uses.
 namespace clustermap::client {
 
-enum class BucketLayout : uint8_t {
-  kSplit,    // A large topology has so many buckets that their size, and the cost of a change, is bounded.
-  kUnsplit,  // Always 16 buckets, as libraries up to release 0.3 expect.
-};
-
 // Returns nullptr if `records` have no such index.
 const map::TopologyView* find_topology(const RecordSet& records, std::string_view device_class);
 
@@ -35,7 +30,7 @@ class TopologyIndexEditor {
   bool has_changes() const { return !changes_.empty(); }
   // Call it after update_daemon(). Builds all topologies that the base lacks in one scan of `records`.
   void set_device_classes(const std::set<std::string_view>& device_classes, const RecordReader& records);
-  void write_index(RecordSet& output, BucketLayout layout);
+  void write_index(RecordSet& output);
 
  private:
   std::vector<std::string_view> list_base_classes() const;

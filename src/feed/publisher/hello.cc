@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include "net/ed25519.h"
+#include "protocol/release.h"
 #include "protocol/revocations.h"
 #include "protocol/subscriber_handshake.h"
 
 namespace clustermap::feed {
 namespace {
+
+constexpr const char* kOldestForwarderRelease = "0.5.0";
 
 Status check_fields(const pb::SubscriberHello& hello, const std::string& cluster_id) {
   if (hello.protocol_version() != kSubscriberProtocolVersion) {
@@ -16,6 +19,12 @@ Status check_fields(const pb::SubscriberHello& hello, const std::string& cluster
   }
   if (hello.identity_case() == pb::SubscriberHello::IDENTITY_NOT_SET) {
     return Error{ErrorCode::kMalformed, "the hello has none of daemon_id, client_name, agent_host and relay_name"};
+  }
+  const bool is_forwarder = hello.has_agent_host() || hello.has_relay_name();
+  if (is_forwarder && !hello.release().empty() && is_earlier_release(hello.release(), kOldestForwarderRelease)) {
+    return Error{ErrorCode::kUnsupportedVersion,
+                 fmt::format("an agent or a relay of release {:.32} is not supported; upgrade it to {} or later",
+                             hello.release(), kOldestForwarderRelease)};
   }
   return check_hello(hello, cluster_id);
 }
@@ -26,7 +35,7 @@ Result<pb::SubscriberHello> authenticate_hello(const PublisherContext& context, 
                                                Downstream& downstream) {
   if (request.has_version_1_hello()) {
     return Error{ErrorCode::kUnsupportedVersion,
-                 "protocol version 1 is not supported; link the program with libclustermap 0.2 or later"};
+                 "protocol version 1 is not supported; link the program with libclustermap 0.5 or later"};
   }
   const pb::SignedHello& signed_hello = request.signed_hello();
   pb::SubscriberHello hello;

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/past_epoch.h"
-#include "protocol/release.h"
 
 namespace clustermap::feed {
 namespace {
@@ -23,12 +22,6 @@ pb::HistoryPage read_cached_page(const EpochHistory& history, const pb::HistoryQ
     *page.add_deltas() = *std::move(delta);
   }
   return page;
-}
-
-// An agent or a relay of release 0.4 gives one page to all queries that differ only in `accepts_error`, and a library
-// of that release takes an error for a trimmed epoch.
-bool distinguishes_error_queries(const Downstream& downstream) {
-  return !downstream.identity.is_forwarder() || !is_earlier_release(downstream.delivery.release, "0.5.0");
 }
 
 }  // namespace
@@ -101,8 +94,7 @@ Status PastEpochService::send_answer(Downstream& downstream, const Request& requ
   if (!page) {
     const std::string message = fmt::format("cannot read epoch {}: {}", epoch, page.error().message);
     // A subscriber leaves a stale relay by itself if there is a better one, but must be made to leave a fresh one.
-    if (!request.query.accepts_error() || !distinguishes_error_queries(downstream) || !context_.upstream.is_stale())
-      return Error{ErrorCode::kUnavailable, message};
+    if (!request.query.accepts_error() || !context_.upstream.is_stale()) return Error{ErrorCode::kUnavailable, message};
     if (log_bucket_.try_take_tokens(1, context_.host.get_time()))
       spdlog::info("history_read_failed reason={}", message);
     page = pb::HistoryPage();

@@ -6,7 +6,6 @@
 #include "balancer/reweight_plan.h"
 #include "gateway/routes/routes.h"
 #include "module/map_limits.h"
-#include "sandbox/engine.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -103,17 +102,11 @@ void handle_plan_reweight(Services& services, const ExchangePtr& exchange) {
       !(weight_tib >= 0 && weight_tib <= module::kMaxWeightTib)) {
     throw_invalid_parameter("weight", "must be a number of TiB from 0 to " + std::to_string(module::kMaxWeightTib));
   }
-  // The module of release 0.2 lacks the field `draining`.
-  const std::string_view wasm = services.replica.get_state().records.find_record(kModuleCodeKey).value_or("");
-  const bool can_mark_draining = sandbox::read_module_description(wasm).record_format >= 3;
   serve_plan(
       services, exchange,
-      [ids = std::vector(ids.begin(), ids.end()), can_mark_draining,
-       weight = std::llround(weight_tib * module::kWeightUnitsPerTib)](const RecordReader& records, double step_ratio) {
-        auto plan = balancer::plan_reweight(records, ids, weight, step_ratio);
-        if (!plan) return plan;
-        for (balancer::WeightChange& change : plan->step_changes) change.is_draining &= can_mark_draining;
-        return plan;
+      [ids = std::vector(ids.begin(), ids.end()), weight = std::llround(weight_tib * module::kWeightUnitsPerTib)](
+          const RecordReader& records, double step_ratio) {
+        return balancer::plan_reweight(records, ids, weight, step_ratio);
       });
 }
 

@@ -10,7 +10,7 @@ constexpr std::string_view kModuleRouteNames[] = {
 std::vector<Route> make_routes() {
   using enum Access;
   std::vector<Route> routes{
-      {"POST /v1/commands", kCommand, handle_command, {"dry_run", "if_no_conflict_after", "import_number"}},
+      {"POST /v1/commands", kCommand, handle_command, {"dry_run", "if_no_conflict_after"}},
       {"GET /v1/commands", kToken, handle_list_results, {"since", "cursor", "principal", "order", "limit"}},
       {"GET /v1/commands/{request_id}", kToken, handle_get_result},
       {"POST /v1/commands/{request_id}/cancel", kWriter, handle_cancel},

@@ -30,6 +30,7 @@ Json describe_members(const pb::ReplicaStatus& status) {
                        {"reachable", member.reachable()},
                        {"epoch", member.epoch()},
                        {"key_sha256", member.key_sha256().empty() ? Json() : Json(member.key_sha256())},
+                       {"release", member.release().empty() ? Json() : Json(member.release())},
                        {"offered_module", member.offered_module().empty() ? Json() : Json(member.offered_module())}});
   }
   return members;

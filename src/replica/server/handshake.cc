@@ -72,9 +72,6 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
     return on_accept_(hello.role(), std::move(channel));
   }
   spdlog::warn("connection_refused certificate={} reason={}", connection.get_peer_name(), status.error().message);
-  if (!is_local && hello.role() == pb::ROLE_RELAY && check_peer_(connection.get_peer())) {
-    relay_refusal_times_[connection.get_peer().name] = net::Clock::now();
-  }
   // The connection stays open until its deadline, so that the refusal is delivered.
   handshake->channel->on_frame = [](std::string_view) {};
   const pb::CommandError error = make_error(status.error().code, status.error().message);
@@ -91,23 +88,13 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
   }
 }
 
-std::vector<std::string> HandshakeListener::list_outdated_relays() const {
-  constexpr std::chrono::seconds kMaxRetryInterval{5};
-  std::vector<std::string> names;
-  for (const auto& [name, time] : relay_refusal_times_) {
-    if (net::Clock::now() - time < kMaxRetryInterval) names.push_back(name);
-  }
-  return names;
-}
-
 Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIdentity& peer, bool is_local) const {
   if (hello.protocol_version() != kReplicaProtocolVersion) {
     return Error{ErrorCode::kUnsupportedVersion,
                  fmt::format("protocol_version is {}, expected {}", hello.protocol_version(), kReplicaProtocolVersion)};
   }
   if (!is_local && hello.features() == 0) {
-    return Error{ErrorCode::kUnsupportedVersion,
-                 "the node runs release 0.1; upgrade through 0.2, or stop all nodes before the upgrade"};
+    return Error{ErrorCode::kUnsupportedVersion, "the node runs release 0.1; stop all nodes before the upgrade"};
   }
   if (hello.cluster_id() != config_.cluster_id) {
     return Error{ErrorCode::kWrongCluster,
@@ -119,7 +106,7 @@ Status HandshakeListener::check_hello(const pb::Hello& hello, const net::PeerIde
   if (is_peer || is_local_role) return check_peer_(peer);
   if (hello.role() == pb::ROLE_RELAY) {
     return Error{ErrorCode::kUnsupportedVersion,
-                 "the peer port takes only replicas; upgrade this relay to release 0.3 or later"};
+                 "the peer port takes only replicas; upgrade this relay to release 0.5 or later"};
   }
   return Error{ErrorCode::kForbidden, fmt::format("role {} is not permitted with the certificate name '{}'",
                                                   static_cast<int>(hello.role()), peer.name)};

@@ -35,9 +35,6 @@ class HandshakeListener {
   HandshakeListener(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config, PeerCheck check_peer,
                     AcceptHandler on_accept);
 
-  // The certificate names of the relays that have just tried the peer port, as those of release 0.2 do.
-  std::vector<std::string> list_outdated_relays() const;
-
  private:
   struct Handshake {
     std::unique_ptr<Channel> channel;
@@ -53,7 +50,6 @@ class HandshakeListener {
   PeerCheck check_peer_;
   AcceptHandler on_accept_;
   std::list<Handshake> handshakes_;  // Oldest first.
-  std::map<std::string, net::Clock::time_point> relay_refusal_times_;
   net::Timer expiry_timer_;
   std::unique_ptr<net::Listener> peer_listener_;
   std::unique_ptr<net::Listener> local_listener_;

@@ -52,19 +52,6 @@ pb::ReplicaEvent make_status_event(pb::ReplicaStatus status) {
   return event;
 }
 
-// A leader of release 0.4 would drop an IndirectMessage, so this prefers a reachable member of this release.
-MemberId select_intermediary(const pb::ReplicaStatus& status, MemberId leader_id) {
-  const auto own = std::ranges::find(status.members(), status.member_id(), &pb::ReplicaStatus::Member::id);
-  if (own == status.members().end()) return leader_id;
-  MemberId selected_id = leader_id;
-  for (const pb::ReplicaStatus::Member& member : status.members()) {
-    if (member.id() == own->id() || !member.reachable() || member.offered_module() != own->offered_module()) continue;
-    if (member.id() == leader_id) return leader_id;
-    selected_id = member.id();
-  }
-  return selected_id;
-}
-
 // Omits the commands after `last_index`.
 pb::ReplicaEvent::Results list_results(const store::History& history, Request::ListResults query,
                                        CommandIndex last_index, store::TimestampIndex& timestamp_index) {
@@ -292,21 +279,12 @@ void RoleService::send_to_member(MemberId destination_id, const pb::PeerMessage&
   pb::PeerMessage indirect;
   indirect.mutable_indirect_message()->set_destination_id(destination_id);
   *indirect.mutable_indirect_message()->mutable_message() = envelope.routed_message();
-  peers_.send_message(select_intermediary(status_event_.status(), leader_id), indirect);
+  peers_.send_message(leader_id, indirect);
 }
 
 void RoleService::forward_message(pb::IndirectMessage indirect) {
   pb::PeerMessage envelope;
-  pb::RoutedMessage& message = *envelope.mutable_routed_message() = std::move(*indirect.mutable_message());
-  // A member of release 0.4 answers only over its direct link to the source, so this member takes the answers.
-  if (message.scope() == pb::RoutedMessage::ALL_MEMBERS && message.role() == pb::ROLE_RELAY) {
-    SourceAlias& alias = source_aliases_[message.source().member_id()];
-    if (alias.source_id != message.source().connection_id()) {
-      alias = {message.source().connection_id(), ++last_role_connection_id_};
-    }
-    message.mutable_source()->set_member_id(member_id_);
-    message.mutable_source()->set_connection_id(alias.local_id);
-  }
+  *envelope.mutable_routed_message() = std::move(*indirect.mutable_message());
   peers_.send_message(indirect.destination_id(), envelope);
 }
 
@@ -320,15 +298,6 @@ void RoleService::deliver_routed_message(pb::RoutedMessage message) {
                                parse_message(message.payload(), delays)) {
     return node_.record_daemon_delays({message.source().member_id(), message.source().connection_id()},
                                       std::move(delays));
-  }
-  for (const auto& [member_id, alias] : source_aliases_) {
-    if (message.scope() != pb::RoutedMessage::CONNECTION || message.destination().connection_id() != alias.local_id)
-      continue;
-    message.mutable_destination()->set_member_id(member_id);
-    message.mutable_destination()->set_connection_id(alias.source_id);
-    pb::PeerMessage envelope;
-    *envelope.mutable_routed_message() = std::move(message);
-    return peers_.send_message(member_id, envelope);
   }
   pb::ReplicaEvent event;
   const pb::RoutedMessage& routed = *event.mutable_routed_message() = std::move(message);

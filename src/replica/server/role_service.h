@@ -43,11 +43,6 @@ class RoleService {
     // Null while a thread prepares a chunk.
     std::shared_ptr<store::TransferSender> backup_sender = std::make_shared<store::TransferSender>();
   };
-  // The connection id under which this member forwards the relay queries of another member's connection.
-  struct SourceAlias {
-    SessionId source_id = 0;
-    SessionId local_id = 0;
-  };
 
   void handle_frame(SessionId id, std::string_view payload);
   void handle_request(SessionId id, RoleConnection& role_connection, pb::ReplicaRequest& request);
@@ -71,7 +66,6 @@ class RoleService {
   net::Callback on_node_input_;
   net::Callback on_barrier_passed_;
   std::map<SessionId, RoleConnection> role_connections_;
-  std::map<MemberId, SourceAlias> source_aliases_;
   SessionId last_role_connection_id_;
   pb::ReplicaEvent status_event_;
   std::shared_ptr<const store::RecoveredEpochs> recovered_epochs_;

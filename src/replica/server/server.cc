@@ -264,12 +264,6 @@ pb::ReplicaStatus Server::get_status() const {
     add_warning(status, "revocations_not_recorded", revocations_.get_write_error(),
                 "repair the member's directory; until then, a restore without a store may revive denied keys");
   }
-  if (const auto names = listener_.list_outdated_relays(); !names.empty()) {
-    add_warning(
-        status, "relay_outdated",
-        fmt::format("relays of an earlier release cannot connect: {:.500}", fmt::to_string(fmt::join(names, ", "))),
-        "upgrade or stop them");
-  }
   if (worker_.is_interpreting()) {
     add_warning(status, "module_interpreted",
                 "this member has no native build of the active module and applies commands slowly",

@@ -35,7 +35,7 @@ def list_field_names(operation):
 def test_table_covers_every_route_and_parameter():
     routes_for_programs = {"GET /livez", "GET /readyz", "GET /v1/openapi.json"}
     implicit_parameters = {"Idempotency-Key", "dry_run", "consistency", "min_epoch", "cursor"}
-    implicit_parameters |= {"if_no_conflict_after", "import_number"}  # `undo` and `import` set them.
+    implicit_parameters |= {"if_no_conflict_after"}  # `undo` sets it.
     implicit_parameters |= {"changes", "previous_items", "pool_names", "wait_ms", "timeout_ms"}
     assert {operation.route for operation in OPERATIONS.values()} - {""} == ROUTES.keys() - routes_for_programs
     for route, description in ROUTES.items():

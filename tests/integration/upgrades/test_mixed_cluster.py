@@ -10,7 +10,6 @@ from clustermapctl import undo, writes
 from clustermapctl.command_line import parse_command_line
 from harness import BINARY_DIRECTORY, wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.load import list_items
 from harness.releases import OLD_CLUSTERMAPCTL, OLD_PROGRAM, requires_release
 from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command, make_repair_command
 from harness.tokens import create_token
@@ -74,7 +73,8 @@ def test_leader_refuses_a_conditional_command_only_after_one_that_may_free_a_nam
         return member.send_request("POST", f"/v1/commands?if_no_conflict_after={checked_index}", fence).json
 
     def try_start_tracking():
-        return send_conditional_command(cluster.apply_command(make_daemon_command(0))["log_index"]).get("log_index")
+        log_index = cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.2"})["log_index"]
+        return send_conditional_command(log_index).get("log_index")
 
     checked_index = wait_until(try_start_tracking, "a command without a conflict")
     assert member.send_command(make_daemon_command(1)).status == 200
@@ -141,7 +141,7 @@ def test_rebuild_after_a_repair_waits_for_the_finalization(create_cluster):
         return subprocess.run(command, capture_output=True, text=True, check=True).stderr
 
     def list_daemon_ids():
-        return [item.get("id") for item in list_items(member, "/v1/daemons?host=h&consistency=linearizable")]
+        return [item.get("id") for item in member.get("/v1/daemons?host=h&consistency=linearizable").json["items"]]
 
     transfer_leadership(member)
     assert "an upgrade is in progress" in delete_daemon(0)
@@ -201,4 +201,4 @@ def test_previous_release_refuses_the_store_and_the_backup_after_the_finalizatio
     config_file.write_text(config_file.read_text().replace(other_cluster.cluster_id, member.cluster.cluster_id))
     restore_command = [OLD_PROGRAM, "backup", "restore", "--config", config_file, "--file", tmp_path / "backup"]
     process = subprocess.run(restore_command, capture_output=True, text=True, check=False)
-    assert process.returncode != 0 and "the records have format 5" in process.stderr
+    assert process.returncode != 0 and "store format version 1003" in process.stderr

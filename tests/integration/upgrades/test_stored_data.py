@@ -63,6 +63,10 @@ def restore_fixture(cluster, directory, source):
 
 def check_records(records, expected_records, is_restored=False):
     for path, expected_items in expected_records.items():
+        if path == "agents":
+            # The other fields describe the connection.
+            stored_fields = ("host", "public_key", "rack", "version")
+            expected_items = [{name: item[name] for name in stored_fields if name in item} for item in expected_items]
         if is_restored and path == "tokens":
             # A restore replaces their secrets.
             assert {item["name"] for item in expected_items} <= {item["name"] for item in records[path]}
@@ -185,10 +189,14 @@ def test_agent_that_an_enroller_added_before_release_0_5_needs_proofs_after_the_
     copy_members(cluster, tmp_path)
     member = cluster.start()
     switch_module(member)
+
+    def get_agent():
+        return next(item for item in list_items(member, "/v1/agents") if item["host"] == "host1")
+
     # This gives the record a version after the finalization of release 0.5.
-    agent = member.get("/v1/agents/host1").json["item"]
+    agent = get_agent()
     cluster.apply_command({"type": "agent.add", "host": "host1", "public_key": agent["public_key"], "rack": "rack1"})
-    assert not member.get("/v1/agents/host1").json["item"].get("needs_session_proofs")
+    assert not get_agent().get("needs_session_proofs")
 
     replace_program(member, "clustermapd")
     error = member.send_request("POST", "/v1/upgrade/finalize", {"rollback": True}).json["error"]
@@ -196,4 +204,4 @@ def test_agent_that_an_enroller_added_before_release_0_5_needs_proofs_after_the_
     for other in cluster.members:
         replace_program(other, "clustermapd")
     switch_module(member)
-    assert member.get("/v1/agents/host1").json["item"]["needs_session_proofs"]
+    assert get_agent()["needs_session_proofs"]

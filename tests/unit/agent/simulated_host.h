@@ -68,7 +68,6 @@ class SimulatedHost final : Environment {
   void start_generation() override;
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override;
   pb::AttachmentEvent::IndexedEpochs encode_indexed_epochs() const override { return {}; }
-  bool publish_unsplit_buckets() override { return false; }
   std::string encode_roots() const override { return std::to_string((*generation_)->state.epoch); }
   void publish_confirmation(feed::TimePoint) override {}
   bool is_connected() const override { return has_relay; }

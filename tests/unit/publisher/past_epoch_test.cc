@@ -58,17 +58,6 @@ TEST_F(PastEpochTest, AStaleRelayAnswersAFailedReadWithAnError) {
   EXPECT_TRUE(fail_read(false).has_disconnect());
 }
 
-TEST_F(PastEpochTest, AnAgentOfAnEarlierReleaseGetsNoPageWithAnError) {
-  is_confirming = false;
-  run_until(now + 3s);
-  Downstream& agent = connections.front();
-  agent.identity.kind = Identity::Kind::kAgent;
-  agent.delivery.release = "0.5.0";
-  EXPECT_FALSE(fail_read(true).history_page().error().empty());
-  agent.delivery.release = "0.4.0";
-  EXPECT_TRUE(fail_read(true).has_disconnect());
-}
-
 TEST_F(PastEpochTest, AFreshRelayThatCannotReadSendsTheSubscriberToAnother) {
   EXPECT_TRUE(fail_read(true).has_disconnect());
 }
