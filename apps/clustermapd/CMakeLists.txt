@@ -38,6 +38,6 @@ wrap_symbol(IS_CLIENT_KEY_SYMBOL
 wrap_symbol(LOCATE_PG_SYMBOL _ZN10clustermap3map9locate_pgERKNS_12RecordReaderERKNS0_12TopologyViewERKNS_2fb4PoolEj)
 wrap_symbol(UPDATE_DAEMON_SYMBOL _ZN10clustermap6client19TopologyIndexEditor13update_daemonEPKNS_2fb6DaemonES5_)
 wrap_symbol(WRITE_INDEX_SYMBOL
-            _ZN10clustermap6client19TopologyIndexEditor11write_indexERNS_9RecordSetENS0_12BucketLayoutE)
+            _ZN10clustermap6client19TopologyIndexEditor11write_indexERNS_9RecordSetE)
 target_link_libraries(clustermapd-faults PRIVATE clustermapd_native_bugs)
 target_link_libraries(clustermapd-next PRIVATE clustermapd_native_bugs)

@@ -104,16 +104,16 @@ void wrap_update_daemon(client::TopologyIndexEditor* editor, const fb::Daemon* p
   call_update_daemon(editor, previous, current);
 }
 
-using WriteIndex = void(client::TopologyIndexEditor*, RecordSet&, client::BucketLayout);
+using WriteIndex = void(client::TopologyIndexEditor*, RecordSet&);
 WriteIndex call_write_index asm("__real_" WRITE_INDEX_SYMBOL);
 WriteIndex wrap_write_index asm("__wrap_" WRITE_INDEX_SYMBOL);
 
-void wrap_write_index(client::TopologyIndexEditor* editor, RecordSet& output, client::BucketLayout layout) {
+void wrap_write_index(client::TopologyIndexEditor* editor, RecordSet& output) {
   output.scan_records(map::kPoolPrefix, {}, [](std::string_view, std::string_view value) {
     run_requested_bug("topology", {}, value);
     return true;
   });
-  call_write_index(editor, output, layout);
+  call_write_index(editor, output);
 }
 
 }  // namespace clustermap
