@@ -1,6 +1,6 @@
 # A child that was forked during a thread's exit hung in OpenSSL
 
-Status: current; one case is open. Found by a model reviewing the client library.
+Status: the open case is closed by [private-openssl.md](private-openssl.md). Found by a model reviewing the client library.
 
 **Symptom.** A thread that had used a client exited while another called `fork()`. 5 of 4,155 children then hung in
 `clustermap_open()`.

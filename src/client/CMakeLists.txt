@@ -24,7 +24,11 @@ set_target_properties(
 target_compile_features(clustermap_shared PUBLIC cxx_std_20)
 target_include_directories(clustermap_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                     $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-target_link_libraries(clustermap_shared PRIVATE clustermap_client)
+# A private copy of OpenSSL shares no lock and no thread state with the application's, so a fork() cannot leave the
+# library waiting for it. An OSSL_LIB_CTX would not do that; see journal/private-openssl.md. The archives come first.
+find_library(OPENSSL_SSL_ARCHIVE libssl.a REQUIRED)
+find_library(OPENSSL_CRYPTO_ARCHIVE libcrypto.a REQUIRED)
+target_link_libraries(clustermap_shared PRIVATE ${OPENSSL_SSL_ARCHIVE} ${OPENSSL_CRYPTO_ARCHIVE} clustermap_client)
 # With nodelete, the destructors of os::get_thread_object() remain mapped after dlclose().
 target_link_options(clustermap_shared PRIVATE LINKER:--version-script=${export_list} LINKER:--gc-sections
                     LINKER:-z,nodelete)

@@ -1,9 +1,11 @@
-// Usage: exiting-thread-client CONFIG_FILE KEY_FILE FIRST_LIBRARY. Forks while a thread that has used the library exits
-// and holds a lock of OpenSSL. Exits with 3 if the child inherits that lock. If FIRST_LIBRARY is `openssl`, it
-// initializes OpenSSL before it loads the library.
+// Usage: exiting-thread-client CONFIG_FILE KEY_FILE MODE. Forks while an exiting thread holds a lock of OpenSSL.
+// - `clustermap`: that thread has used the library. Exits with 3 if the child inherits the lock.
+// - `openssl`: the same, but the application initializes OpenSSL before it loads the library.
+// - `application`: the thread has used only the application's OpenSSL. Exits with 1 if a client hangs in the child.
 #include <clustermap/clustermap.h>
 #include <dlfcn.h>
 #include <openssl/crypto.h>
+#include <openssl/rand.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -47,7 +49,8 @@ int main(int argument_count, char** arguments) {
   if (arguments[3] == std::string_view("openssl")) OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   void* library = dlopen(LIBRARY_FILE, RTLD_NOW);
   if (library == nullptr) return 1;
-  const std::jthread thread([&] {
+  const bool uses_own_openssl = arguments[3] == std::string_view("application");
+  const auto open_and_close_client = [&] {
     const auto open_client = reinterpret_cast<decltype(&clustermap_open)>(dlsym(library, "clustermap_open"));
     const auto close_client = reinterpret_cast<decltype(&clustermap_close)>(dlsym(library, "clustermap_close"));
     const clustermap_options options{.struct_size = sizeof options,
@@ -58,10 +61,18 @@ int main(int argument_count, char** arguments) {
     clustermap_client* client = nullptr;
     if (open_client(&options, &client) != CLUSTERMAP_OK) _exit(1);
     close_client(client);
+  };
+  const std::jthread thread([&] {
+    uses_own_openssl ? void(RAND_status()) : open_and_close_client();
     is_exiting = true;
   });
   if (!wait_until_set(was_lock_acquired, 60s)) return 1;
   const pid_t process_id = fork();
+  if (process_id == 0 && uses_own_openssl) {
+    alarm(20);
+    open_and_close_client();
+    _exit(is_lock_held ? 0 : 2);
+  }
   if (process_id == 0) _exit(is_lock_held ? 3 : 0);
   has_forked = true;
   int status = 0;

@@ -10,7 +10,6 @@ import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Host
-from harness.known_issues import check_promise, mark_known_issue
 from harness.library import ClientError
 from harness.subscribers import create_daemon
 
@@ -44,15 +43,10 @@ def test_library_is_safe_during_exit_and_fork(cluster, open_client, key_file, pr
             assert subprocess.run(command, timeout=90).returncode == 0, f"agent_socket={agent_socket}"
 
 
-@pytest.mark.parametrize("first_library", [
-    "clustermap",
-    pytest.param("openssl", marks=mark_known_issue("OpenSSL's thread-exit destructor runs before the library's")),
-])
-def test_fork_waits_for_the_exit_of_a_thread(cluster, open_client, key_file, first_library):
-    command = [BINARY_DIRECTORY / "exiting-thread-client", cluster.client_config_file, key_file, first_library]
-    status = subprocess.run(command, timeout=90).returncode
-    assert status in (0, 3)
-    check_promise(status == 0, "the child has inherited a held lock")
+@pytest.mark.parametrize("mode", ["clustermap", "openssl", "application"])
+def test_fork_during_the_exit_of_a_thread_leaves_the_library_no_held_lock(cluster, open_client, key_file, mode):
+    command = [BINARY_DIRECTORY / "exiting-thread-client", cluster.client_config_file, key_file, mode]
+    assert subprocess.run(command, timeout=90).returncode == 0
 
 
 def test_trial_runs_no_fork_handler(cluster, open_client, key_file, tmp_path):
