@@ -1,5 +1,7 @@
 #include "agent_command.h"
 
+#include <csignal>
+
 #include "agent/agent.h"
 #include "logging.h"
 #include "quarantine_file.h"
@@ -17,6 +19,7 @@ void define_agent_command(CLI::App& command) {
   command.add_option("--socket", options->socket_path,
                      "By default $CLUSTERMAP_AGENT_SOCKET, or else /run/clustermap/CLUSTER_ID.sock");
   command.callback([options] {
+    std::signal(SIGHUP, SIG_IGN);  // As in a node.
     configure_logging("agent", 0);
     run_with_quarantine(options->state_directory / "quarantine", QuarantineScope::kSubscriber,
                         [&] { agent::run_agent(*options, [] { notify_service_manager("READY=1\nWATCHDOG=1"); }); });

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <ranges>
 #include <thread>
 
@@ -107,6 +108,8 @@ void lock_node(const NodeConfig& config) {
 }
 
 void run_node(const NodeConfig& config) {
+  // systemd would take this signal for a clean stop. Certificates are reloaded without it. The roles inherit this.
+  std::signal(SIGHUP, SIG_IGN);
   switch_to_owner(config.file.parent_path(), RootAccess::kDrop);
   configure_logging("supervisor", config.member_id);
   std::vector<ChildSpecification> children;

@@ -27,6 +27,8 @@ constexpr auto kStableRunTime = 10s;
 constexpr auto kShutdownTimeout = 5s;
 constexpr auto kRequiredPathInterval = 500ms;
 constexpr auto kCountsWriteTimeout = 500ms;
+constexpr auto kStartExtensionInterval = 5s;
+constexpr char kStartExtension[] = "EXTEND_TIMEOUT_USEC=90000000";
 constexpr int kInitialMissedHeartbeatLimit = 30;
 
 std::string describe_exit(int wait_status) {
@@ -83,6 +85,12 @@ class Supervisor {
   void notify_when_listening(std::vector<net::Endpoint> endpoints) {
     std::erase_if(endpoints, net::is_listening);
     if (endpoints.empty()) return notify_service_manager("READY=1");
+    // Opening a large store may take any time. A role that keeps exiting still lets the start time out.
+    const net::Clock::time_point now = net::Clock::now();
+    if (now >= next_extension_time_) {
+      notify_service_manager(kStartExtension);
+      next_extension_time_ = now + kStartExtensionInterval;
+    }
     readiness_timer_.start_once(20ms, [this, endpoints = std::move(endpoints)] { notify_when_listening(endpoints); });
   }
 
@@ -118,6 +126,7 @@ class Supervisor {
                   child.restart_delay / 1ms);
     child.restart_timer.start_once(child.restart_delay, [this, &child] { start_child(child); });
     child.restart_delay = kRestartBackoff.get_next_delay(child.restart_delay);
+    next_extension_time_ = net::Clock::now() + kStartExtensionInterval;
     ++restart_counts_[child.specification.role];
     write_restart_counts();
   }
@@ -156,6 +165,7 @@ class Supervisor {
   net::EventLoop loop_;
   net::Timer shutdown_timer_{loop_};
   net::Timer readiness_timer_{loop_};
+  net::Clock::time_point next_extension_time_ = net::Clock::now() + kStartExtensionInterval;
   net::Timer start_timer_{loop_};
   net::Timer heartbeat_timer_{loop_};
   net::Timer counts_timer_{loop_};

@@ -12,8 +12,9 @@ foreach(schema IN LISTS schemas)
   add_custom_command(
     OUTPUT ${outputs}
     COMMAND protobuf::protoc --proto_path ${PROJECT_SOURCE_DIR}/src --cpp_out ${GENERATED_DIRECTORY} ${schema}
+    COMMAND sed -i -f ${CMAKE_CURRENT_SOURCE_DIR}/use_text_field.sed ${GENERATED_DIRECTORY}/protocol/${stem}.pb.cc
     ${patch_command}
-    DEPENDS ${schema} reorder_oneof_allocation.sed)
+    DEPENDS ${schema} reorder_oneof_allocation.sed use_text_field.sed)
   list(APPEND generated_sources ${outputs})
 endforeach()
 set_source_files_properties(release.cc PROPERTIES COMPILE_DEFINITIONS CLUSTERMAP_VERSION="${PROJECT_VERSION}")

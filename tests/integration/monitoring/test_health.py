@@ -90,6 +90,7 @@ def test_readiness_message_follows_the_ports(create_cluster, tmp_path, monkeypat
         manager.settimeout(60)
         monkeypatch.setenv("NOTIFY_SOCKET", f"@{name}")
         member.start()
-        assert manager.recv(100) == b"READY=1"
+        while (message := manager.recv(100)) != b"READY=1":
+            assert message.startswith(b"EXTEND_TIMEOUT_USEC=")
         for port in (member.port, member.https_port, member.subscriber_port):
             socket.create_connection(("127.0.0.1", port)).close()

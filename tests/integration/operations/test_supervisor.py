@@ -2,13 +2,16 @@ import contextlib
 import os
 import shutil
 import signal
+import socket
 import time
 
 import pytest
 
 from harness import wait_until
+from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
 from harness.power_loss import mount_loop_disk, requires_root
+from harness.stability import expect_stable_cluster
 
 
 def test_each_role_restarts_alone(create_cluster):
@@ -155,3 +158,45 @@ def test_member_wait_fails_while_a_relay_process_restarts(create_cluster):
 
         wait_until(kill_relay_and_poll, "the exit of `member wait`")
     assert process.returncode != 0
+
+
+def test_slow_start_extends_the_timeout_of_the_service_manager(create_cluster, tmp_path, monkeypatch):
+    (member,) = create_cluster(member_count=1, start=False).members
+    # Each role blocks while it opens this file, as the replica does while it opens a large store.
+    blocking_file = member.directory / "run" / "quarantine"
+    blocking_file.parent.mkdir()
+    os.mkfifo(blocking_file)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(str(tmp_path / "notify"))
+        manager.settimeout(60)
+        monkeypatch.setenv("NOTIFY_SOCKET", str(tmp_path / "notify"))
+        member.start()
+        assert [manager.recv(100) for _ in range(2)] == [b"EXTEND_TIMEOUT_USEC=90000000"] * 2
+        with blocking_file.open("r+b", buffering=0):
+            blocking_file.unlink()
+        wait_until(lambda: manager.recv(100) == b"READY=1", "the end of the start")
+
+
+def test_sighup_ends_no_process_of_a_member_or_an_agent(create_cluster):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host") as host, expect_stable_cluster(cluster):
+        reader = host.attach_client("vm")
+        cluster.members[0].send_signal(signal.SIGHUP)
+        host.agent.send_signal(signal.SIGHUP)
+        reader.wait_for_epoch(host.grant_client("later"))
+        assert host.agent.process.poll() is None
+
+
+@requires_root
+def test_warning_that_names_a_path_which_is_not_utf_8_keeps_the_member_in_service(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1, start=False)
+    (member,) = cluster.members
+    link = member.directory.with_name(os.fsdecode(b"m\xe9mbre"))
+    link.symlink_to(member.directory)
+    member.config_file = link / member.config_file.name
+    # The disk is small enough for the warning disk_low.
+    with mount_loop_disk(member.data_directory, tmp_path / "disk.img"), contextlib.ExitStack() as stack:
+        stack.callback(cluster.kill_nodes)
+        cluster.start()
+        wait_until(lambda: "m?mbre/data" in str(member.get_status().get("health")), "the warning")
+        cluster.apply_command({"type": "blocklist.add", "client": "vm", "instance_id": "later"})
