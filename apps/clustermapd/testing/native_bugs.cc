@@ -60,7 +60,8 @@ void run_requested_bug(std::string_view site, std::string_view key, std::string_
     if (!runs_write_check || site != get_name(QuarantineScope::kSubscriber)) return;
     for (const char* role : {"gateway", "controller", "relay"}) run_requested_bug(role, key, value);
   };
-  if (!runs_write_check) return;
+  // A restore runs it in a child, which sets its own hook.
+  if (!runs_write_check || command == "backup") return;
   decode_hook = [](const char* kind, std::string_view value) {
     if (std::string_view(kind) != "indexed") inject_native_bug(get_name(QuarantineScope::kSubscriber), {}, value);
     return true;

@@ -5,6 +5,7 @@
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "protocol/quarantine.h"
 #include "records/sha256.h"
 
 namespace clustermap::gateway {
@@ -40,6 +41,12 @@ bool is_expiry_uncertain(const ReplicaClient& replica, std::string_view authoriz
   const std::string key = map::make_token_key(to_view(compute_sha256({get_bearer_token(authorization)})));
   const auto* record = map::find_decoded<fb::Token>(replica.get_state().records, key);
   return record != nullptr && record->expires_at_ms() > replica.get_status().expiry_time_ms() + kMaxExpiryLagMs;
+}
+
+bool is_token_quarantined(const ReplicaClient& replica, std::string_view authorization) {
+  const std::string key = map::make_token_key(to_view(compute_sha256({get_bearer_token(authorization)})));
+  const auto value = replica.get_state().records.find_record(key);
+  return value && is_quarantined(*value);
 }
 
 }  // namespace clustermap::gateway

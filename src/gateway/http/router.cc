@@ -156,6 +156,9 @@ std::optional<Error> check_caller(Services& services, Exchange& exchange) {
     return Error{ErrorCode::kRecovering, "this member serves no records until it has caught up; use another member"};
   }
   if (authenticate_caller(services, exchange)) return std::nullopt;
+  if (is_token_quarantined(services.replica, exchange.authorization)) {
+    return Error{ErrorCode::kUnavailable, "the record of the bearer token is quarantined on this member"};
+  }
   if (!exchange.is_stale) {
     if (is_expiry_uncertain(services.replica, exchange.authorization)) return make_uncertain_expiry_error();
     return record_failed_authentication(services, exchange, "the bearer token is unknown, revoked or expired");

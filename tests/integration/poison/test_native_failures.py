@@ -8,11 +8,12 @@ import subprocess
 import pytest
 
 from clustermap.subscriber import Subscriber
-from harness import BINARY_DIRECTORY, wait_until
+from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 from harness.load import list_items
 from harness.power_loss import mount_loop_disk, requires_root
 from harness.stability import expect_stable_cluster, restart_cluster
 from harness.subscribers import create_daemon, grant_client
+from harness.tokens import create_token
 from harness.upgrades import boot_and_fail_daemon, get_warning_codes
 
 KINDS = ("throw", "abort", "null_dereference", "deep_recursion", "infinite_loop")
@@ -251,6 +252,22 @@ def test_relay_refuses_only_the_identity_whose_record_it_fails_on(create_cluster
             assert refused.receive_update(2) is None and refused.state.epoch == 0
             assert get_restart_count(member, "relay") == 2
             other.wait_for_epoch(remove_poison(cluster, {"type": "client.revoke", "name": name}))
+
+
+def test_gateway_refuses_only_the_token_that_it_fails_on(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    (member,) = cluster.members
+    token = create_token(cluster, "unchecked.gateway.abort", "reader")
+    wait_until(lambda: "quarantined" in str(member.get("/v1/pools", token=token).json), "the refusal")
+    assert member.get("/v1/pools", token=token).status == 503
+    assert (member.get("/v1/pools").status, get_restart_count(member, "gateway")) == (200, 2)
+
+
+def test_native_code_has_one_function_that_decodes_a_record():
+    """The quarantine does not see a record that is read without it. The module runs in the sandbox."""
+    files = [file for name in ("src", "apps") for file in (REPOSITORY_DIRECTORY / name).rglob("*.[ch]*")]
+    decoding_files = [file for file in files if "module" not in file.parts and b"GetRoot" in file.read_bytes()]
+    assert decoding_files == [REPOSITORY_DIRECTORY / "src/map/record_codec.h"]
 
 
 def test_a_thousand_such_records_cost_a_bounded_number_of_restarts(cluster):

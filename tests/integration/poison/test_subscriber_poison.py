@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+import uuid
 from pathlib import Path
 
 import pytest
@@ -28,8 +29,8 @@ def cluster(open_cluster):
 
 
 @pytest.fixture
-def host(cluster, request):
-    with Host(cluster, request.node.name[:40].replace("[", "_").rstrip("]"), "clustermapd-faults") as host:
+def host(cluster):
+    with Host(cluster, uuid.uuid4().hex, "clustermapd-faults") as host:
         host.grant_client("vm")
         yield host
 
@@ -345,8 +346,7 @@ def test_an_epoch_that_an_agent_with_other_code_has_indexed_is_still_tried(clust
 
 @pytest.mark.parametrize("uses_agent", [False, True])
 def test_only_earlier_epochs_need_a_helper_of_their_own(cluster, host, uses_agent):
-    earlier_epoch = host.grant_client(f"earlier-{uses_agent}")
-    host.attach_client(f"first-{uses_agent}")
+    earlier_epoch = 1  # Neither the agent nor the reader has indexed it.
     reader = host.attach_client("vm", program=READER) if uses_agent else start_direct_reader(host, client_name="vm")
     reader.wait_for_status(is_stale=False)
     epochs = [host.grant_client(f"later-{uses_agent}-{index}") for index in range(3)]
