@@ -1,5 +1,7 @@
 """The first start needs a permit, and members and subscribers keep generations apart."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 import time
@@ -12,6 +14,7 @@ from harness.cluster import BINARY_DIRECTORY
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons, list_daemon_ids, wait_for_warning
 from harness.restores import erase_member, finish_restore, restore_cluster, run_restore, save_backup
+from harness.slow_link import SlowLink
 from harness.subscribers import grant_client
 
 FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
@@ -100,6 +103,38 @@ def test_member_with_later_changes_keeps_its_store_and_stops_nothing(create_clus
         wait_for_warning(member, "generation_conflict")
     assert list_daemon_ids(empty) == []
     assert not list(old.data_directory.glob("before-restore-*"))
+
+
+def test_restarted_member_discards_its_partial_copy_of_the_old_generation(create_cluster):
+    cluster = create_cluster(member_count=3, settings={"replica": {"retained_log_bytes": 2000}})
+    empty, restored, old = cluster.members
+    backup_file = save_backup(cluster, cluster.directory / "backup")
+    cluster.apply_command(FENCE, request_id="abandoned-request")
+    for _ in range(20):
+        attribute = {"type": "attribute.set", "scope": "cluster"}
+        commands = [attribute | {"key": f"key-{index}", "value": os.urandom(2000).hex()} for index in range(25)]
+        cluster.apply_command({"type": "batch", "commands": commands})
+    cluster.wait_for_convergence()
+    cluster.kill_nodes()
+    erase_member(empty)
+    erase_member(restored)
+    run_restore(restored, "--file", backup_file)
+
+    def has_abandoned_row():
+        return any(b"abandoned-request" in file.read_bytes() for file in empty.data_directory.glob("store/*.log"))
+
+    with contextlib.closing(SlowLink(cluster.ports.allocate_ports(), old.port, 60_000)) as link:
+        empty.config_file.write_text(empty.config_file.read_text().replace(old.address, f"127.0.0.1:{link.port}"))
+        old.start()
+        empty.start()
+        wait_until(has_abandoned_row, "a row of the old generation in the write-ahead log")
+        cluster.kill_nodes([old, empty])
+    empty.start()
+    restored.start()
+    cluster.wait_for_leader()
+    pages = [member.get("/v1/commands?consistency=linearizable").json["items"] for member in (empty, restored)]
+    assert pages[0] == pages[1] and "abandoned-request" not in str(pages)
+    assert "generation_superseded" in empty.log_file.read_text()
 
 
 def test_running_members_that_are_restoring_follow_a_second_restore(create_cluster):
