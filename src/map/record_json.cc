@@ -13,6 +13,7 @@
 #include "map/keys.h"
 #include "map/racks.h"
 #include "map/record_codec.h"
+#include "map/token_hash.h"
 #include "map/tombstones.h"
 
 namespace clustermap::map {
@@ -329,12 +330,17 @@ void write_token_pools(FieldWriter& writer, const fb::Token& token) {
   writer.write_list(token.pool_ids(), [&](PoolId pool_id) { return get_pool_name(writer.get_records(), pool_id); });
 }
 
+void write_secret_lost(FieldWriter& writer, const fb::Token& token) {
+  writer.write_value(is_void_token_hash(to_view(token.token_sha256())));
+}
+
 constexpr ItemField<fb::Token> kTokenFields[] = {
     {{"name", kString}, write_member<&fb::Token::name>},
     {{"role", kRoleChoice}, write_member<&fb::Token::role>},
     {{"expires_at_ms", kUnsigned, "Unix time", kOptional}, write_member<&fb::Token::expires_at_ms>},
     {{"client_prefix", kString, {}, kOptional}, write_client_prefix},
     {{"pools", kList<kString>, {}, kOptional}, write_token_pools},
+    {{"secret_lost", kBoolean, "It has had no secret since a restore; absent otherwise", kOptional}, write_secret_lost},
 };
 
 constexpr ItemType kItemTypes[] = {

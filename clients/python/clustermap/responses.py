@@ -151,6 +151,7 @@ class Token(TypedDict):
     expires_at_ms: NotRequired[int]
     client_prefix: NotRequired[str]
     pools: NotRequired[list[str]]
+    secret_lost: NotRequired[bool]
     version: int
 
 

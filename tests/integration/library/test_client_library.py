@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives import serialization
 from harness.relay_connection import Credentials
 from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 from harness.library import ClientError, wait_for_updates
+from harness.restores import restore_cluster, save_backup
 from harness.scripted_replica import ScriptedReplica, make_identity_record
 from harness.subscribers import create_daemon
 
@@ -137,8 +138,7 @@ def test_is_stale_while_waiting_for_a_snapshot(create_cluster, start_program, ke
 
 def test_running_daemon_boots_again_after_a_restore_that_predates_its_boot(cluster, open_client, public_key, tmp_path):
     create_daemon(cluster, 0, public_key=public_key)
-    config = ["--config", cluster.members[0].config_file]
-    cluster.run_program("backup", "save", *config, tmp_path / "backup")
+    backup_file = save_backup(cluster, tmp_path / "backup")
     driver = open_client(client_name="", daemon_id=0)
     driver.call_method("boot_daemon", addresses=["10.0.0.1:6800"])
     # A reconnection makes the session examine its own record at once.
@@ -147,11 +147,7 @@ def test_running_daemon_boots_again_after_a_restore_that_predates_its_boot(clust
     cluster.start()
     driver.call_method("wait_until_fresh")
 
-    cluster.kill_nodes()
-    for member in cluster.members:
-        shutil.rmtree(member.data_directory)
-    cluster.run_program("backup", "restore", *config, "--file", tmp_path / "backup")
-    cluster.start()
+    restore_cluster(cluster, "--file", backup_file)
     wait_until(lambda: cluster.members[0].get("/v1/daemons/0").json["item"]["up"], "daemon 0 up")
 
 

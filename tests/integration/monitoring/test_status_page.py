@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import os
-import shutil
 import signal
 
 import pytest
@@ -15,6 +14,7 @@ from selenium.webdriver.common.keys import Keys
 from harness import wait_until
 from harness.agents import Host
 from harness.load import BackgroundLoad
+from harness.restores import restore_cluster, save_backup
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon
 from harness.tokens import create_token
 
@@ -245,12 +245,7 @@ def test_warnings_and_lost_quorum_show_despite_flags_selection_and_scrolling(cre
 
 def test_paused_list_starts_at_the_first_epoch_of_a_restore(create_cluster, browser, tmp_path):
     cluster = create_cluster(member_count=1)
-    (member,) = cluster.members
-    cluster.run_program("backup", "save", "--config", member.config_file, tmp_path / "backup")
-    member.kill()
-    shutil.rmtree(member.data_directory)
-    cluster.run_program("backup", "restore", "--config", member.config_file, "--file", tmp_path / "backup")
-    cluster.start()
+    restore_cluster(cluster, "--file", save_backup(cluster, tmp_path / "backup"))
     epoch = cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})["epoch"]
     open_page(browser, cluster)
     wait_for_text(browser, "epochs", str(epoch))

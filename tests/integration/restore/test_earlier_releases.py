@@ -59,7 +59,11 @@ def test_store_is_restored(create_cluster, tmp_path, archive):
 def test_named_store_is_restored_with_the_denied_keys_of_all_others(create_cluster, tmp_path, stage):
     cluster, expected, directory = load_fixture(create_cluster, tmp_path, "five-members-and-restores-v5")
     inputs = ["--member-dir", *directory.glob("*/member-*"), "--source", directory / stage / "member-1"]
-    check_restored_cluster(cluster, inputs, expected[stage]["newest"]["records"])
+    records = expected[stage]["newest"]["records"]
+    # Each stage has removed one of the relays. An agent's other fields describe its connection.
+    records["relays"] = [item for item in records["relays"] if not item["name"].startswith("revoked-")]
+    records["agents"] = [{name: item[name] for name in ("host", "public_key", "version")} for item in records["agents"]]
+    check_restored_cluster(cluster, inputs, records)
     assert {str(number) * 64 for number in (1, 2, 3)} <= set(list_values(cluster, "revocations", "subject"))
     for secret in (expected["admin_token"], *expected["tokens"].values()):
         assert cluster.members[0].get("/v1/pools", token=secret).status == 401
