@@ -39,7 +39,6 @@ answer with only a new error field as "safe".
   within the hour, so the rule now takes both sections whole.
 - Blaming the last record also for a failure after a scan looked simpler. An agent would then stay stale after the
   repair, until an unrelated record changed. It now uses the library's trials after such a failure.
-
-## What remains
-
-After a repair, the controller's cached placements of the past epochs that had the record still lack it, as in 0.5.
+- Refusing queries only while the record is in the map was not enough: the controller keeps past placements. A process
+  that has refused an input of placement now answers no query, and restarts after the repair. If its successor needs a
+  past epoch with the record, it stops answering too, until it is restarted.

@@ -11,11 +11,11 @@
 #include "controller/blocklist_expiry.h"
 #include "controller/liveness_tracker.h"
 #include "controller/peering_tracker.h"
+#include "controller/quarantine_monitor.h"
 #include "controller/relay_clocks.h"
 #include "controller/source_tracker.h"
 #include "controller/split_stepper.h"
 #include "controller/status_monitor.h"
-#include "protocol/quarantine.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::controller {
@@ -127,7 +127,7 @@ class Controller {
       replica_.send_routed_message(message.source(), pb::ROLE_RELAY, probe);
     }
     // The gateway reports a query without an answer as `unavailable`.
-    if (!batch.has_query() || !is_leading() || !check_placement_inputs(records_)) return;
+    if (!batch.has_query() || !is_leading() || !quarantine_.can_answer_queries()) return;
     status_.answer_query(batch.query(), [this, source = message.source()](pb::ControllerAnswer answer) {
       pb::GatewayMessage payload;
       *payload.mutable_controller_answer() = std::move(answer);
@@ -157,6 +157,7 @@ class Controller {
       tracker_.scan_daemons(now);
       // Releases old versions while no epoch arrives, and the memory of a replica process that was replaced.
       add_epoch(std::vector<std::string_view>());
+      if (quarantine_.check_repair()) raise(SIGTERM);  // The supervisor starts a process with correct placements.
     }
     if (!is_leader) return;
     for (const pb::RoutedMessage::Address& relay : relay_clocks_.take_due_probes(os::BootClock::now())) {
@@ -257,6 +258,7 @@ class Controller {
 
   ReplicaClient replica_;
   const RecordSet& records_;
+  QuarantineMonitor quarantine_{records_};
   RelayClocks relay_clocks_;
   feed::TimePoint leadership_start_time_ = os::BootClock::now();
   LivenessTracker tracker_;

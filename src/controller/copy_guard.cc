@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/evidence.h"
-#include "controller/guarded_records.h"
 #include "controller/past_placements.h"
 #include "controller/pg_locator.h"
 #include "map/copies.h"
@@ -41,7 +40,7 @@ RecordSet make_result_records(RecordSet records, const Writes& writes) {
 // had handed over its data when it was marked out or drained.
 RecordSet restore_down_daemons(const RecordSet& records) {
   RecordSet restored = records;
-  GuardedRecords(records).scan_records(map::kDaemonPrefix, {}, [&](std::string_view key, std::string_view value) {
+  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view key, std::string_view value) {
     const auto* record = map::decode_record<fb::Daemon>(value);
     if (record == nullptr || record->up() || !map::may_hold_data(*record)) return true;
     if (record->is_in() && record->drained_weight() == 0) return true;
@@ -229,7 +228,7 @@ class CopyGuard {
   std::vector<PoolView> list_pools() const {
     std::vector<PoolView> pools;
     for (const auto& [id, pool] : surveyor_.get_pools()) {
-      const auto* result_pool = map::find_decoded<fb::Pool>(result_, map::make_pool_key(id));
+      const auto* result_pool = map::find_decoded<fb::Pool>(result_records_, map::make_pool_key(id));
       if (result_pool != nullptr) pools.push_back({pool, *result_pool, surveyor_.get_placements().get_pool(id)});
     }
     return pools;
@@ -298,14 +297,14 @@ class CopyGuard {
   const Holder& get_holder(DaemonId id) {
     const auto [entry, is_new] = holders_.try_emplace(id);
     if (!is_new) return entry->second;
-    const auto* daemon = map::find_decoded<fb::Daemon>(result_, map::make_daemon_key(id));
+    const auto* daemon = map::find_decoded<fb::Daemon>(result_records_, map::make_daemon_key(id));
     if (daemon == nullptr || !daemon->up() || is_selected(id)) return entry->second;
     // Only a report, or the release of its predecessor, shows that a new disk is no longer empty.
-    if (!surveyor_.expects_reports() && result_.find_record(map::make_tombstone_key(id))) {
+    if (!surveyor_.expects_reports() && result_records_.find_record(map::make_tombstone_key(id))) {
       replaced_ids_.insert(id);
       return entry->second;
     }
-    std::string scope = map::find_maintenance_scope(result_, *daemon, !query_.maintained_ids().empty());
+    std::string scope = map::find_maintenance_scope(result_records_, *daemon, !query_.maintained_ids().empty());
     const bool is_suspect =
         surveyor_.is_mark_down_due(id) || ((uses_reports_ || is_erasure()) && context_.doubtful_ids.contains(id));
     return entry->second = {scope.empty() && !is_suspect, is_active(*daemon), std::move(scope), is_suspect};
@@ -394,8 +393,7 @@ class CopyGuard {
   const pb::ControllerQuery& query_;
   const CopyGuardContext& context_;
   const RecordSet result_records_;
-  const GuardedRecords result_{result_records_};
-  PgLocator locator_{result_};
+  PgLocator locator_{result_records_};
   std::set<DaemonId> selected_ids_;
   DaemonFilter filter_;
   absl::flat_hash_map<DaemonId, Holder> holders_;

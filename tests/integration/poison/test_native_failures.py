@@ -218,7 +218,11 @@ def test_controller_skips_the_record_and_serves_the_others(cluster):
     boot_and_fail_daemon(cluster, leader.subscriber_port, 0)
     assert get_restart_count(leader, "controller") == 4
     cluster.apply_command(make_fence("unchecked.controller.throw", "blocklist.remove"))
+    assert leader.get("/v1/usage").status == 503
     remove_poison(cluster, {"type": "daemon.remove", "id": 9})
+    # The next process has no placement that was computed without the daemon.
+    wait_until(lambda: leader.get("/v1/usage").status == 200, "the controller's answer")
+    assert get_restart_count(leader, "controller") == 5
 
 
 def test_no_answer_is_derived_from_a_map_without_its_quarantined_daemon(create_cluster):
