@@ -1,10 +1,14 @@
 // A storage daemon: boots, handles one event per line of standard input, and shuts down at the end of the input.
 //   write POOL_ID EPOCH CLIENT INSTANCE_ID PUBLIC_KEY ADDRESS   a client's request
+//   witnesses                                                   a round of heartbeats begins; prints whom to probe too
+//   sent DAEMON_ID                                              a heartbeat to a peer or a witness is sent
+//   answered DAEMON_ID, unanswered DAEMON_ID                    that heartbeat has its answer, or has timed out
 //   failed DAEMON_ID                                            a peer has missed its heartbeats
 //   recovered DAEMON_ID                                         that peer answers again
 #include <clustermap/client.h>
 
 #include <iostream>
+#include <map>
 #include <sstream>
 
 namespace {
@@ -33,16 +37,35 @@ const char* handle_write(clustermap::Client& client, std::istream& request) {
   return decision == clustermap::AccessDecision::kAllowed ? "allowed" : "denied";
 }
 
-const char* handle_event(clustermap::Client& client, std::istringstream event) {
+using Heartbeats = std::map<clustermap::DaemonId, clustermap::Heartbeat>;
+
+std::string format_witness_daemons(clustermap::Client& client) {
+  std::string text = "probe";
+  for (const clustermap::DaemonId daemon_id : client.list_witness_daemons()) text += " " + std::to_string(daemon_id);
+  return text;
+}
+
+std::string handle_event(clustermap::Client& client, Heartbeats& heartbeats, std::istringstream event) {
   std::string type;
   event >> type;
   if (type == "write") return handle_write(client, event);
+  if (type == "witnesses") return format_witness_daemons(client);
   clustermap::DaemonId peer_id = 0;
-  if (type == "failed" && event >> peer_id) {
+  if (!(event >> peer_id)) return "malformed";
+  if (type == "sent") {
+    heartbeats[peer_id] = client.start_heartbeat(peer_id);
+    return "started";
+  }
+  // From these outcomes, the library proves that the peer is cut off, and not this daemon.
+  if ((type == "answered" || type == "unanswered") && heartbeats.contains(peer_id)) {
+    client.finish_heartbeat(heartbeats.extract(peer_id).mapped(), type == "answered");
+    return "finished";
+  }
+  if (type == "failed") {
     client.report_failure(peer_id);
     return "reported";
   }
-  if (type == "recovered" && event >> peer_id) {
+  if (type == "recovered") {
     client.withdraw_failure_report(peer_id);
     return "withdrawn";
   }
@@ -58,8 +81,9 @@ int main(int argc, char** argv) try {
       clustermap::PrivateKey::load_file(argv[2]));
   client.boot_daemon({argv[5]});
   std::cout << "up\n";
+  Heartbeats heartbeats;
   for (std::string line; std::getline(std::cin, line);) {
-    std::cout << handle_event(client, std::istringstream(line)) << '\n';
+    std::cout << handle_event(client, heartbeats, std::istringstream(line)) << '\n';
   }
   client.shut_down_daemon();
 } catch (const std::exception& error) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "client/daemon/heartbeats.h"
 #include "client/subscription/subscription.h"
 #include "clustermap-sim/agent_process.h"
 #include "clustermap-sim/deployment.h"
@@ -67,9 +68,15 @@ class AttachedSubscriber final : public Subscriber {
     const DaemonPhase phase = subscription_->get_status().daemon.phase;
     return phase == DaemonPhase::kUp || phase == DaemonPhase::kShuttingDown;
   }
+  std::vector<DaemonId> list_witness_daemons() override { return client::list_witness_daemons(*subscription_); }
+  void record_heartbeat(DaemonId peer_id, bool is_answered) override {
+    if (!client::record_heartbeat(*subscription_, peer_id, client::read_heartbeat_clock(), is_answered)) return;
+    subscription_->change_notices(
+        [](auto& notices, const auto& records) { notices.send_witness_changes(records, os::BootClock::now()); });
+  }
   void report_failure(DaemonId target_id) override {
     subscription_->change_notices(
-        [&](auto& notices, const auto& records) { notices.report_failure(records, target_id); });
+        [&](auto& notices, const auto& records) { notices.report_failure(records, target_id, os::BootClock::now()); });
   }
   void withdraw_report(DaemonId target_id) override {
     subscription_->change_notices([&](auto& notices, const auto&) { notices.withdraw_report(target_id); });

@@ -83,8 +83,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureReport, reporter_id, target_id, time)
 struct FailurePlan {
   std::vector<DaemonId> daemon_ids;
   std::vector<FailureReport> reports;  // Ordered by time.
+  std::vector<DaemonId> isolated_ids;  // They keep running, but reach only each other until kWithdrawReports.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailurePlan, daemon_ids, reports)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailurePlan, daemon_ids, reports, isolated_ids)
 
 // The daemon makes it once its own map has `epoch`.
 struct PeeringRequest {

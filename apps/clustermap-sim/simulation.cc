@@ -6,11 +6,13 @@
 #include <iostream>
 
 #include "base/encoding.h"
+#include "base/generation.h"
 #include "clustermap-sim/background_load.h"
 #include "clustermap-sim/peering_wave.h"
 #include "clustermap-sim/process_pool.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "map/witnesses.h"
 
 namespace clustermap::sim {
 namespace {
@@ -145,9 +147,23 @@ class Simulation {
     wait_for_fleet();
     processes_.call_processes(ControlOperation::kStartClients);
     wait_for_fleet();
+    wait_for_witnesses();
     if (!options_.uses_rack_relays) return;
     wait_for_count("agents are fed by their rack's relays", run_.agent_count, ControlOperation::kCountRackFedAgents,
                    relay_addresses_.racks);
+  }
+
+  // Without witnesses, a failure report has no proof, and counts only after its target's silence.
+  void wait_for_witnesses() {
+    const bool has_failure = options_.rack_failure_seconds || options_.rack_partition_seconds;
+    if (!has_failure || !has_generation(observer_->get_state().records)) return;
+    std::set<uint32_t> racks;
+    for (DaemonId id = 0; id < options_.daemon_count; ++id) racks.insert(get_rack_index(id));
+    if (racks.size() < map::kMinWitnessCount) return;
+    expect_progress("the map names the witnesses", [&] {
+      return map::WitnessSet(observer_->get_state().records).get_count() >=
+             std::min(racks.size(), map::kPreferredWitnessCount);
+    });
   }
 
   // The timeout restarts whenever more subscribers are ready than before.
@@ -326,7 +342,7 @@ class Simulation {
     wait_for_load_time(partition_seconds);
     fmt::print("Rack {} loses its data network: {} daemons, {} failure reports in {} s\n", rack_name, ids.size(),
                reports.size(), kRackReportSeconds);
-    execute_failure_plan({.reports = std::move(reports)}, ids, kRackReportSeconds);
+    execute_failure_plan({.reports = std::move(reports), .isolated_ids = ids}, ids, kRackReportSeconds);
     wait_for_load_time(std::min(partition_seconds + kRackPartitionSeconds, options_.duration_seconds));
     fmt::print("Rack {} regains its data network with {} daemons up\n", rack_name, count_up_daemons(ids));
     run_.rack_return_time = get_time_ns();
@@ -349,7 +365,8 @@ class Simulation {
   }
 
   void fail_daemons(const std::vector<DaemonId>& ids, size_t reports_per_daemon, double report_seconds) {
-    execute_failure_plan({ids, choose_reporters(ids, reports_per_daemon)}, ids, report_seconds);
+    execute_failure_plan({.daemon_ids = ids, .reports = choose_reporters(ids, reports_per_daemon)}, ids,
+                         report_seconds);
   }
 
   // The reporters of a daemon are in distinct other racks.

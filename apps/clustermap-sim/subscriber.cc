@@ -37,6 +37,10 @@ class LibrarySubscriber final : public Subscriber {
     const auto daemon = client_.get_map().find_daemon(*daemon_id_);
     return daemon && daemon->is_up && daemon->up_from_epoch > start_epoch_;
   }
+  std::vector<DaemonId> list_witness_daemons() override { return client_.list_witness_daemons(); }
+  void record_heartbeat(DaemonId peer_id, bool is_answered) override {
+    client_.finish_heartbeat(client_.start_heartbeat(peer_id), is_answered);
+  }
   void report_failure(DaemonId target_id) override { client_.report_failure(target_id); }
   void withdraw_report(DaemonId target_id) override { client_.withdraw_failure_report(target_id); }
   void shut_down_daemon() override {

@@ -87,6 +87,9 @@ class Subscriber {
 
   SubscriberState get_state() const { return recorder_.copy_state(state_); }
   virtual bool is_daemon_up() const = 0;
+  virtual std::vector<DaemonId> list_witness_daemons() = 0;
+  // The heartbeat was sent and has ended just now.
+  virtual void record_heartbeat(DaemonId peer_id, bool is_answered) = 0;
   virtual void report_failure(DaemonId target_id) = 0;
   virtual void withdraw_report(DaemonId target_id) = 0;
   virtual void shut_down_daemon() = 0;
@@ -111,6 +114,10 @@ class LightweightSubscriber final : public Subscriber, client::SessionListener {
   void restart_session();
   const client::VerifiedEpochPtr& get_epoch() const { return session_->get_epoch(); }
   bool is_daemon_up() const override { return session_->is_daemon_up(); }
+  std::vector<DaemonId> list_witness_daemons() override { return session_->list_witness_daemons(); }
+  void record_heartbeat(DaemonId peer_id, bool is_answered) override {
+    session_->record_heartbeat(peer_id, is_answered);
+  }
   void report_failure(DaemonId target_id) override { session_->report_failure(target_id); }
   void withdraw_report(DaemonId target_id) override { session_->withdraw_failure_report(target_id); }
   void shut_down_daemon() override { session_->shut_down_daemon(); }

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <deque>
 
+#include "clustermap-sim/data_network.h"
 #include "clustermap-sim/deployment.h"
 #include "clustermap-sim/relay_processes.h"
 
@@ -30,6 +31,7 @@ class SubscriberProcess {
     if (!deployment_) return;
     deployment_->process_events(is_stalled_);
     start_pending_subscribers();
+    send_due_heartbeats();
     send_due_reports();
     send_due_peering_requests();
   }
@@ -74,6 +76,7 @@ class SubscriberProcess {
         fail_daemons(argument);
         break;
       case ControlOperation::kRestartDaemons:
+        network_.restart_daemons();
         for (const DaemonId id : std::exchange(failed_daemon_ids_, {})) start_subscriber(id, false);
         break;
       case ControlOperation::kWithdrawReports:
@@ -191,6 +194,8 @@ class SubscriberProcess {
   }
 
   void fail_daemons(const FailurePlan& plan) {
+    network_.stop_daemons(plan.daemon_ids);
+    network_.isolate_daemons(plan.isolated_ids);
     for (const DaemonId id : plan.daemon_ids) {
       if (subscribers_.erase(id) > 0) failed_daemon_ids_.push_back(id);
     }
@@ -200,12 +205,26 @@ class SubscriberProcess {
     }
   }
 
+  // The daemons take turns in the order of their ids, so that a round delays no receipt of an epoch.
+  void send_due_heartbeats() {
+    const TimeNs elapsed_time = std::min(get_time_ns() - heartbeat_round_time_, DataNetwork::kHeartbeatInterval);
+    const auto end_id =
+        static_cast<DaemonId>(elapsed_time * assignment_.daemon_count / DataNetwork::kHeartbeatInterval);
+    for (auto entry = subscribers_.lower_bound(std::exchange(next_heartbeat_id_, end_id));
+         entry != subscribers_.end() && entry->first < end_id; ++entry) {
+      network_.probe_peers(entry->first, *entry->second);
+    }
+    if (elapsed_time < DataNetwork::kHeartbeatInterval) return;
+    heartbeat_round_time_ = get_time_ns();
+    next_heartbeat_id_ = 0;
+  }
+
   void send_due_reports() {
     for (; !pending_reports_.empty() && pending_reports_.front().time <= get_time_ns(); pending_reports_.pop_front()) {
       const FailureReport& report = pending_reports_.front();
       if (const auto reporter = subscribers_.find(report.reporter_id); reporter != subscribers_.end()) {
         recorder_.record_report(report.reporter_id, report.target_id);
-        reporter->second->report_failure(report.target_id);
+        network_.report_failure(report.reporter_id, *reporter->second, report.target_id);
       }
     }
   }
@@ -231,6 +250,7 @@ class SubscriberProcess {
 
   void withdraw_reports() {
     pending_reports_.clear();
+    network_.repair_network();
     for (const FailureReport& report : recorder_.get_measurements().reports) {
       subscribers_.at(report.reporter_id)->withdraw_report(report.target_id);
     }
@@ -254,6 +274,9 @@ class SubscriberProcess {
   std::deque<uint32_t> pending_indexes_;
   std::vector<uint32_t> starting_indexes_;
   std::vector<DaemonId> failed_daemon_ids_;
+  DataNetwork network_;
+  TimeNs heartbeat_round_time_ = get_time_ns();
+  DaemonId next_heartbeat_id_ = 0;
   std::deque<FailureReport> pending_reports_;
   std::map<DaemonId, std::deque<PeeringRequest>> peering_requests_;
 };

@@ -9,12 +9,13 @@ from harness import Cluster, wait_until
 from harness.agents import Host
 from harness.relay_connection import RelayConnection
 from harness.subscribers import create_daemon, grant_client, send_hello
+from harness.witnesses import make_failure_report, wait_for_witnesses
 
 REPORT_DURATION_MS = 2000
 REPORTER_COUNT = 3
 # Under half of each rack fails, so that every daemon is judged by its own reports.
 DAEMON_COUNT = 500
-RACK_COUNT = 2
+RACK_COUNT = 3
 
 
 def receive_down_epochs(observer: RelayConnection, daemon_count: int) -> dict[int, tuple[float, int]]:
@@ -47,7 +48,8 @@ def measure_failure_sequence(cluster: Cluster, stack: contextlib.ExitStack, spac
         return not down_ids
 
     wait_until(send_boot_notices, "the boots")
-    time.sleep(1)  # The controller records the daemons' source addresses meanwhile.
+    time.sleep(3)  # The controller records the daemons' source addresses and selects the witnesses meanwhile.
+    witness_set = wait_for_witnesses(member, RACK_COUNT)
     daemons = member.get(target).json["items"]
     observer = send_hello(cluster, member.subscriber_port, grant_client(cluster, "observer"))
     stack.callback(observer.close)
@@ -61,9 +63,8 @@ def measure_failure_sequence(cluster: Cluster, stack: contextlib.ExitStack, spac
         for index, daemon in enumerate(targets):
             report_times[daemon["id"]] = start_time + index * spacing_ms / 1000
             time.sleep(max(0, report_times[daemon["id"]] - time.monotonic()))
-            report = {"target_id": daemon["id"], "target_up_from_epoch": daemon["up_from_epoch"]}
             for connection in connections[:REPORTER_COUNT]:
-                connection.send_request(notice={"failure_report": report})
+                connection.send_request(notice=make_failure_report(daemon, witness_set))
         arrivals = future.result()
     assert {daemon["id"] for daemon in member.get(target).json["items"] if not daemon["up"]} == set(report_times)
     max_delay_s = max(arrivals[daemon_id][0] - report_time for daemon_id, report_time in report_times.items())

@@ -8,6 +8,8 @@ constexpr Duration kProbeInterval{500};
 constexpr int kMaxFailureCount = 3;
 // A peer that gets no epochs blocks its PGs, although it answers.
 constexpr Duration kMaxLag{3000};
+// From this lag on, a heartbeat counts as unanswered, so that the report at kMaxLag has its proof.
+constexpr Duration kMaxAnsweredLag{1000};
 // From the sending of a heartbeat. The rest of the barrier's 3 s lets a declaration reach the peer.
 constexpr Duration kAnswerLifetime{2000};
 
@@ -79,6 +81,7 @@ Json Heartbeats::handle_request(const Json& request) const {
   return {{"epoch", map.get_epoch()},
           {"is_sender_stopped", is_declared_stopped(map, request.at("sender_id"), request.at("instance_id"))},
           {"instance_id", client_.get_instance_id()},
+          {"witness_sequence", client_.get_witness_sequence()},
           {"public_key", own_daemon ? own_daemon->public_key : ""}};
 }
 
@@ -89,11 +92,12 @@ void Heartbeats::handle_declaration(const Json& request) {
 }
 
 // A peer with an earlier map may not know this process yet, but its epoch then has no effect.
-Epoch Heartbeats::send_heartbeat(const clustermap::DaemonDetails& peer) {
+Duration Heartbeats::send_heartbeat(const clustermap::DaemonDetails& peer, const clustermap::Heartbeat& heartbeat) {
   const Json request{{"type", "heartbeat"}, {"sender_id", own_id_}, {"instance_id", client_.get_instance_id()}};
   const Duration send_time = get_boot_time();
   const Json response = call_address(peer.addresses.at(0), request, kProbeInterval);
   const Epoch epoch = response.at("epoch");
+  const Duration lag = measure_lag(epoch, send_time);
   const std::lock_guard lock(mutex_);
   // A stale map does not name a peer that has restarted, whose key still shows that it is of this cluster.
   if (response.at("public_key") == peer.public_key) {
@@ -102,7 +106,10 @@ Epoch Heartbeats::send_heartbeat(const clustermap::DaemonDetails& peer) {
   }
   if (response.at("instance_id") != peer.instance_id)
     throw std::runtime_error("the address belongs to another process");
-  return epoch;
+  // A majority of witnesses that have since been replaced proves nothing.
+  const bool has_later_witnesses = response.value("witness_sequence", uint64_t{0}) > client_.get_witness_sequence() + 1;
+  client_.finish_heartbeat(heartbeat, lag < kMaxAnsweredLag && !has_later_witnesses);
+  return lag;
 }
 
 void Heartbeats::check_not_declared_stopped() const {
@@ -112,8 +119,8 @@ void Heartbeats::check_not_declared_stopped() const {
   if (map.get_epoch() < stopped_epoch_) {
     throw std::runtime_error("epoch " + std::to_string(stopped_epoch_) + " declares this process stopped");
   }
-  if (is_stale && !reaches_majority(map)) {
-    throw std::runtime_error("the map is stale, and no majority of its daemons answers heartbeats");
+  if (is_stale && !client_.has_witness_lease() && !reaches_majority(map)) {
+    throw std::runtime_error("the map is stale, and no majority of its witnesses or daemons answers heartbeats");
   }
 }
 
@@ -151,10 +158,12 @@ void Heartbeats::probe_peer(const std::stop_token& stop_token, DaemonId peer_id)
     // A peer that is down in a stale map may have returned.
     if (peer && (peer->is_up || client_.is_stale())) {
       if (std::exchange(up_from_epoch, peer->up_from_epoch) != peer->up_from_epoch) failure_count = 0;
+      const clustermap::Heartbeat heartbeat = client_.start_heartbeat(peer_id);
       try {
-        lag = measure_lag(send_heartbeat(*peer), start_time);
+        lag = send_heartbeat(*peer, heartbeat);
         failure_count = 0;
       } catch (const std::exception&) {
+        client_.finish_heartbeat(heartbeat, false);
         ++failure_count;
       }
       const bool was_reported =

@@ -9,7 +9,8 @@ namespace object_store {
 
 // Probes the other daemons, and reports those that do not answer or whose map lags. It continues while this daemon
 // is marked down, so that the cluster can tell whether it is still cut off. A large cluster would probe only the peers
-// of its PGs while its map is fresh.
+// of its PGs and Client::list_witness_daemons(), and the others only while its map is stale and it has no witness
+// lease.
 class Heartbeats {
  public:
   Heartbeats(clustermap::Client& client, DaemonId own_id) : client_(client), own_id_(own_id) {}
@@ -24,7 +25,8 @@ class Heartbeats {
 
  private:
   void probe_peer(const std::stop_token& stop_token, DaemonId peer_id);
-  Epoch send_heartbeat(const clustermap::DaemonDetails& peer);
+  // Returns how long the peer's map has lagged. Throws if the peer does not answer.
+  Duration send_heartbeat(const clustermap::DaemonDetails& peer, const clustermap::Heartbeat& heartbeat);
   // The caller holds `mutex_`.
   bool reaches_majority(const ClusterMap& map) const;
   // Returns how long before `time` this daemon, fresh throughout, had an epoch after `peer_epoch`.

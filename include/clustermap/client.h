@@ -56,6 +56,12 @@ struct DaemonStatus {
   bool operator==(const DaemonStatus&) const = default;
 };
 
+// A heartbeat that the daemon is sending to another, over its own data network.
+struct Heartbeat {
+  DaemonId peer_id = 0;
+  int64_t send_time_ns = 0;  // By CLOCK_BOOTTIME.
+};
+
 struct ClientStatus {
   bool is_connected = false;
   // If false, the map has every epoch that was acknowledged more than 3 s ago.
@@ -156,7 +162,20 @@ class Client {
   // Call it for each request, and authorize the request by the result. Returns the newest map if that shows this
   // process as up, and is fresh or the cluster has recorded kPeering and has not denied this daemon. Takes no lock.
   std::optional<ClusterMap> get_serving_map() const;
-  // Reports the current boot of `target_id` until it is marked down or the report is withdrawn.
+  // Returns the daemons to which this one must send a heartbeat now, besides its peers. Call it for each round, at
+  // least once per second and also while this daemon is down. It is empty while the map has no witnesses.
+  std::vector<DaemonId> list_witness_daemons();
+  // Call the first before each heartbeat to a peer or a witness, and the second after its answer or its timeout of at
+  // most 1 s. From the first outcome on, a daemon that no majority of the witnesses answers for 5 s may be marked down.
+  Heartbeat start_heartbeat(DaemonId peer_id) const;
+  void finish_heartbeat(const Heartbeat& heartbeat, bool is_answered);
+  // These two are for serving a stale map by peering; see rule 11 of the manual's page on serving I/O. The first is
+  // true while a majority of the witnesses has answered heartbeats that were sent in the last 2 s. The second increases
+  // with each change of the witnesses.
+  bool has_witness_lease() const;
+  uint64_t get_witness_sequence() const;
+  // Reports the current boot of `target_id` until it is marked down or the report is withdrawn. The report has a proof
+  // while heartbeats to that daemon go unanswered and the witnesses answer.
   void report_failure(DaemonId target_id);
   void withdraw_failure_report(DaemonId target_id);
   // Returns at once. Call it when a PG changes its state, and at least every 5 s: a report may be lost, and counts for

@@ -327,6 +327,20 @@ typedef enum { CLUSTERMAP_SERVES_BY_FRESHNESS, CLUSTERMAP_SERVES_BY_PEERING } cl
 clustermap_error clustermap_set_serving_rule(clustermap_client* client, clustermap_serving_rule rule);
 /* The map by which to authorize a request, or CLUSTERMAP_PENDING while this process must not serve. */
 clustermap_error clustermap_get_serving_map(const clustermap_client* client, clustermap_map* map);
+/* As the functions of these names in client.h. */
+#define CLUSTERMAP_MAX_WITNESS_DAEMONS 64
+typedef struct clustermap_heartbeat {
+  uint32_t peer_id;
+  int64_t send_time_ns;
+} clustermap_heartbeat;
+clustermap_error clustermap_list_witness_daemons(clustermap_client* client,
+                                                 uint32_t daemon_ids[CLUSTERMAP_MAX_WITNESS_DAEMONS],
+                                                 size_t* daemon_count);
+clustermap_heartbeat clustermap_start_heartbeat(uint32_t peer_id);
+clustermap_error clustermap_finish_heartbeat(clustermap_client* client, const clustermap_heartbeat* heartbeat,
+                                             bool is_answered);
+clustermap_error clustermap_has_witness_lease(clustermap_client* client, bool* has_lease);
+clustermap_error clustermap_get_witness_sequence(const clustermap_client* client, uint64_t* sequence);
 clustermap_error clustermap_report_failure(clustermap_client* client, uint32_t target_id);
 clustermap_error clustermap_withdraw_failure_report(clustermap_client* client, uint32_t target_id);
 /* As the functions of these names in client.h. `map` is the one on which the caller decided. `daemons` has

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/daemon/heartbeats.h"
 #include "client/daemon/serving_gate.h"
 #include "client/past/past_intervals.h"
 #include "client/subscription/callback_dispatcher.h"
@@ -230,9 +231,30 @@ std::optional<ClusterMap> Client::get_serving_map() const {
   return implementation_->serving_gate.get_serving_map(implementation_->subscription);
 }
 
-void Client::report_failure(DaemonId target_id) {
+std::vector<DaemonId> Client::list_witness_daemons() {
+  return client::list_witness_daemons(implementation_->subscription);
+}
+
+Heartbeat Client::start_heartbeat(DaemonId peer_id) const {
+  implementation_->subscription.require_daemon();
+  return {peer_id, client::read_heartbeat_clock()};
+}
+
+void Client::finish_heartbeat(const Heartbeat& heartbeat, bool is_answered) {
+  if (!client::record_heartbeat(implementation_->subscription, heartbeat.peer_id, heartbeat.send_time_ns, is_answered))
+    return;
   implementation_->change_notices(
-      [target_id](auto& notices, const auto& records) { notices.report_failure(records, target_id); });
+      [](auto& notices, const auto& records) { notices.send_witness_changes(records, os::BootClock::now()); });
+}
+
+bool Client::has_witness_lease() const { return client::has_witness_lease(implementation_->subscription); }
+
+uint64_t Client::get_witness_sequence() const { return client::get_witness_sequence(implementation_->subscription); }
+
+void Client::report_failure(DaemonId target_id) {
+  implementation_->change_notices([target_id](auto& notices, const auto& records) {
+    notices.report_failure(records, target_id, os::BootClock::now());
+  });
 }
 
 void Client::withdraw_failure_report(DaemonId target_id) {

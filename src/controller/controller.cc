@@ -109,16 +109,15 @@ class Controller {
       status_.remove_contradicted_reports(entry);
       return;
     }
-    tracker_.add_notice(entry, get_service_time());
+    const auto age = std::chrono::duration_cast<ServiceTime>(now - origin_time);
+    tracker_.add_notice(entry, get_service_time(), age);
     sources_.add_notice(records_, entry);
-    status_.add_notice(entry, get_service_time() - std::chrono::duration_cast<ServiceTime>(now - origin_time));
+    status_.add_notice(entry, get_service_time() - age);
     peering_.add_notice(entry, get_service_time());
   }
 
   void add_notices(const pb::RoutedMessage& message) {
     const feed::TimePoint now = os::BootClock::now();
-    // A relay addresses the answer to any query to that role.
-    if (message.role() == pb::ROLE_GATEWAY) return relay_clocks_.record_probe_answer(message.source(), now);
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
     if (relay_clocks_.add_batch(message.source(), batch, now, std::bind_front(&Controller::add_notice, this, now))) {
@@ -144,7 +143,6 @@ class Controller {
     const bool is_leader = is_leading() && !is_restoring(replica_.get_state().records);
     if (!is_leader) {
       leadership_start_time_ = os::BootClock::now();
-      relay_clocks_.clear_unclocked_relays();
       tracker_.clear_notices(now);
       failures_.schedule.set_leadership_start(now);
       sources_.clear_notices();
@@ -160,9 +158,6 @@ class Controller {
       if (quarantine_.check_repair()) raise(SIGTERM);  // The supervisor starts a process with correct placements.
     }
     if (!is_leader) return;
-    for (const pb::RoutedMessage::Address& relay : relay_clocks_.take_due_probes(os::BootClock::now())) {
-      replica_.send_routed_message(relay, pb::ROLE_RELAY, pb::RelayQuery());
-    }
     status_.advance_time(now);
     submit_sources(now);
     const CommandBodies failures = tracker_.list_failures(now);
@@ -171,6 +166,8 @@ class Controller {
     submit_due_commands(boots_, tracker_.list_boots(now));
     submit_peering_batch(now);
     if (!is_scan_due) return;
+    submit_due_commands(witness_changes_, tracker_.get_witness_changes(),
+                        {.first_report_time = std::nullopt, .is_conclusive = true});
     submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
     const int64_t expiry_time_ms = replica_.get_status().expiry_time_ms();
     submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, expiry_time_ms, tick_time),
@@ -247,11 +244,8 @@ class Controller {
     if (!request.has_submit()) return;
     request.mutable_submit()->set_single_epoch(true);
     pipeline.is_waiting_for_reply = true;
-    replica_.send_request(std::move(request), [this, &pipeline](const pb::ReplicaEvent& reply) {
+    replica_.send_request(std::move(request), [&pipeline](const pb::ReplicaEvent& reply) {
       pipeline.is_waiting_for_reply = false;
-      for (const pb::SubmitAnswer& answer : reply.submit_reply().answers()) {
-        if (answer.result().has_error()) tracker_.handle_rejection(answer.result().error(), get_service_time());
-      }
       log_unapplied_commands(reply);
     });
   }
@@ -267,7 +261,7 @@ class Controller {
   PeeringTracker peering_{records_, status_.get_table()};
   SplitStepper splits_;
   BlocklistExpiry blocklist_expiry_;
-  Pipeline failures_, boots_, mark_outs_, expiries_, fullness_changes_, split_steps_;
+  Pipeline failures_, boots_, witness_changes_, mark_outs_, expiries_, fullness_changes_, split_steps_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();
   net::Clock::duration service_time_{};

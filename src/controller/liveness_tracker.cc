@@ -1,13 +1,13 @@
 #include "controller/liveness_tracker.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/backoff.h"
 #include "base/encoding.h"
-#include "base/error_code.h"
 #include "base/features.h"
 #include "map/flags.h"
 #include "map/racks.h"
@@ -19,8 +19,7 @@ namespace {
 using map::to_view;
 using nlohmann::json;
 
-// In beacon timeouts: a daemon that is silent for this long goes down whatever the guards say, and a report of
-// this age is no longer doubted.
+// In beacon timeouts: a daemon that is silent for this long goes down whatever the guards say.
 constexpr int kMaxGuardTimeouts = 4;
 // In beacon timeouts: the longest wait of an isolated daemon's boot.
 constexpr int kMaxBootHoldTimeouts = 2;
@@ -36,8 +35,9 @@ constexpr std::chrono::seconds kMissedBeaconAge{13};
 constexpr int kMaxBeaconRequestCount = 6;
 constexpr ServiceTime kBeaconRequestInterval{500};
 constexpr int kMaxFlapDelayFactor = 32;
-// Longer than the wait for the next batch.
-constexpr std::chrono::seconds kNewFieldOmissionDuration{3};
+// The reports of a rack that is cut off may start this much later than those against it.
+constexpr ServiceTime kRackReportDelay{10'000};
+constexpr size_t kMaxNamedDaemonCount = 10;
 
 bool is_shutdown_of_boot(const pb::DaemonNotice& notice, const fb::Daemon& sender) {
   const EpochNumber ended_boot_epoch = notice.shutdown_up_from_epoch();
@@ -46,21 +46,19 @@ bool is_shutdown_of_boot(const pb::DaemonNotice& notice, const fb::Daemon& sende
 
 }  // namespace
 
-LivenessTracker::LivenessTracker(const RecordReader& records, const LivenessSettings& settings)
+LivenessTracker::LivenessTracker(const RecordReader& records, const LivenessSettings& settings,
+                                 WitnessSelector selector)
     : records_(records),
       settings_(settings),
-      reports_(records, settings.report_lifetime, kMaxGuardTimeouts * settings.beacon_timeout) {}
+      reports_(records, settings.report_lifetime),
+      witness_selector_(std::move(selector)) {}
 
-void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
+void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now, ServiceTime age) {
   const fb::Daemon* sender = find_daemon(entry.daemon_id());
   if (sender == nullptr || to_view(sender->public_key()) != entry.public_key()) return;
   const pb::DaemonNotice& notice = entry.notice();
   const bool is_booted_process = to_view(sender->instance_id()) == entry.instance_id();
-  if (is_booted_process && notice.has_failure_report()) add_failure_report(*sender, entry, now);
-  if (is_booted_process || notice.has_boot())
-    get_timers(*sender, now).answers_beacon_requests = entry.answers_beacon_requests();
-  if (is_booted_process && notice.has_status_report())
-    get_timers(*sender, now).hang_detector.add_status_report(notice.status_report(), now);
+  if (is_booted_process) add_failure_evidence(*sender, entry, now, age);
   if (!sender->up() || !is_booted_process) {
     if (notice.has_boot() || (notice.has_cancel_boot() && !sender->up())) add_boot_request(*sender, entry, now);
     return;
@@ -68,11 +66,7 @@ void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Serv
   DaemonTimers& timers = get_timers(*sender, now);
   timers.last_beacon = timers.last_notice_time = now;
   timers.beacon_request_count = 0;
-  if (notice.beacon()) timers.hang_detector.add_beacon();
-  if (notice.has_status_report()) reports_.add_status_report(sender->id(), notice.status_report(), now);
-  const bool is_hung = sender->fullness() != fb::Fullness::Unreported &&
-                       timers.hang_detector.is_hung(timers.state_start, listening_start_, now);
-  reports_.set_silent(sender->id(), is_hung);
+  reports_.set_silent(sender->id(), false);
   if (evidence_.contains(sender->id())) get_evidence(*sender).has_beacon_timed_out = false;
   if (notice.beacon()) timers.late_shutdown_time.reset();
   if (is_shutdown_of_boot(notice, *sender)) get_evidence(*sender).is_shutting_down = true;
@@ -84,7 +78,7 @@ void LivenessTracker::add_late_notice(const pb::DaemonNoticeBatch::Entry& entry,
       to_view(sender->instance_id()) != entry.instance_id()) {
     return;
   }
-  if (entry.notice().failure_report().withdrawn()) add_failure_report(*sender, entry, now);
+  if (entry.notice().failure_report().withdrawn()) add_failure_evidence(*sender, entry, now, {});
   DaemonTimers& timers = get_timers(*sender, now);
   timers.last_late_notice_time = now;
   // A daemon still sends reports during its shutdown, but no periodic beacon.
@@ -92,16 +86,21 @@ void LivenessTracker::add_late_notice(const pb::DaemonNoticeBatch::Entry& entry,
   if (is_shutdown_of_boot(entry.notice(), *sender)) timers.late_shutdown_time = now;
 }
 
-void LivenessTracker::add_failure_report(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry,
-                                         ServiceTime now) {
-  const pb::DaemonNotice::FailureReport& report = entry.notice().failure_report();
-  // A withdrawal can overtake a report when the daemon or its agent changes the relay. A current report is repeated.
+void LivenessTracker::add_failure_evidence(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry,
+                                           ServiceTime now, ServiceTime age) {
+  FailureReports::Origin origin{.sender = sender, .send_time = now - age};
   uint64_t& sequence = get_timers(sender, now).failure_report_sequence;
-  if (report.sequence() < sequence && !report.withdrawn()) return;
-  sequence = std::max(sequence, report.sequence());
-  const fb::Relay* relay = map::find_relay(records_, entry.relay_name());
-  const bool is_from_rack_relay = !entry.relay_name().empty() && (relay == nullptr || !to_view(relay->rack()).empty());
-  reports_.add_report(sender.id(), sender.up(), report, now, is_from_rack_relay);
+  if (entry.notice().has_failure_report()) {
+    // A withdrawal can overtake a report when the daemon or its agent changes the relay. A current report is repeated.
+    const pb::DaemonNotice::FailureReport& report = entry.notice().failure_report();
+    if (report.sequence() < sequence && !report.withdrawn()) return;
+    sequence = std::max(sequence, report.sequence());
+    if (!entry.relay_name().empty()) {
+      const fb::Relay* relay = map::find_relay(records_, entry.relay_name());
+      origin.is_from_rack_relay = relay == nullptr || !to_view(relay->rack()).empty();
+    }
+  }
+  reports_.add_notice(origin, entry.notice(), now);
 }
 
 void LivenessTracker::add_boot_request(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry,
@@ -114,7 +113,7 @@ void LivenessTracker::add_boot_request(const fb::Daemon& sender, const pb::Daemo
 }
 
 void LivenessTracker::clear_notices(ServiceTime now) {
-  reports_.clear_reports(now);
+  reports_.clear_notices();
   evidence_.clear();
   due_failures_.clear();
   boot_requests_.clear();
@@ -164,10 +163,15 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
       ++overdue_out_count_;
     }
   }
-  reports_.count_daemons(up_daemons, now);
+  reports_.count_daemons(up_daemons);
+  witness_changes_ = witness_selector_.list_changes(records_, up_daemons, reports_.is_busy(), now);
   check_beacons(up_daemons, now);
   if (timers_.size() > up_daemons.size() + down_daemons.size()) {
-    std::erase_if(timers_, [this](const auto& item) { return find_daemon(item.first) == nullptr; });
+    std::erase_if(timers_, [this](const auto& item) {
+      const bool is_removed = find_daemon(item.first) == nullptr;
+      if (is_removed) reports_.reset_daemon(item.first);
+      return is_removed;
+    });
   }
 }
 
@@ -209,19 +213,14 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
 std::vector<DaemonId> LivenessTracker::take_beacon_requests(ServiceTime now) {
   std::vector<DaemonId> ids;
   for (const DaemonId id : reports_.get_unverified_ids()) {
-    DaemonTimers& timers = get_timers(*find_daemon(id), now);
-    const bool is_route_known = timers.last_beacon >= listening_start_;
-    if ((is_route_known && !timers.answers_beacon_requests) || now < timers.next_beacon_request_time) continue;
+    const fb::Daemon* daemon = find_daemon(id);
+    if (daemon == nullptr || !daemon->up()) continue;
+    DaemonTimers& timers = get_timers(*daemon, now);
+    if (now < timers.next_beacon_request_time) continue;
     // Only consecutive requests count.
     if (now >= timers.next_beacon_request_time + kBeaconRequestInterval) timers.beacon_request_count = 0;
     timers.next_beacon_request_time = now + kBeaconRequestInterval;
-    if (timers.beacon_request_count++ >= kMaxBeaconRequestCount) {
-      if (is_route_known) {
-        reports_.set_silent(id, true);
-      } else {
-        reports_.presume_silent(id);
-      }
-    }
+    if (timers.beacon_request_count++ >= kMaxBeaconRequestCount) reports_.set_silent(id, true);
     ids.push_back(id);
   }
   return ids;
@@ -235,7 +234,11 @@ CommandBodies LivenessTracker::list_failures(ServiceTime now) {
   });
   reports_.evaluate_reports(now);
   std::map<DaemonId, json> commands;
-  for (const DaemonId id : reports_.get_failed_ids()) commands[id] = {{"reason", "reports"}};
+  for (const auto& [id, up_from_epoch] : reports_.get_failed_boots()) {
+    const fb::Daemon* daemon = find_daemon(id);
+    if (daemon != nullptr && daemon->up() && daemon->up_from_epoch() == up_from_epoch)
+      commands[id] = {{"reason", "reports"}};
+  }
   for (const auto& [id, evidence] : evidence_) {
     if (evidence.is_shutting_down) {
       commands[id] = {{"reason", "shutdown"}};
@@ -254,11 +257,7 @@ CommandBodies LivenessTracker::list_failures(ServiceTime now) {
     const DueFailure& failure = due_failures_[id] =
         previous != previous_failures.end() ? previous->second
                                             : DueFailure{now, reports_.list_reporters(id, map::kMaxDownReporterCount)};
-    // A module that has recorded the daemon's features accepts the field, so no mark-down waits for a rejection.
-    if (command["reason"] == "reports" && !failure.reporter_ids.empty() && daemon.features() != 0 &&
-        is_field_accepted("reporters", now)) {
-      command["reporters"] = failure.reporter_ids;
-    }
+    if (command["reason"] == "reports" && !failure.reporter_ids.empty()) command["reporters"] = failure.reporter_ids;
     get_timers(daemon, now).was_reported = command["reason"] == "reports";
     if (command["reason"] != "shutdown" && is_flag_set("nodown", daemon)) continue;
     command.update({{"type", "daemon.fail"}, {"id", id}, {"up_from_epoch", daemon.up_from_epoch()}});
@@ -297,33 +296,25 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
                  {"public_key", encode_base64(request.entry.public_key())},
                  {"addresses", boot.addresses()},
                  {"previous_up_from_epoch", boot.previous_up_from_epoch()}};
-    if (boot.features() != 0 && is_field_accepted("features", now))
-      command["features"] = boot.features() & kSupportedFeatures;
-    if (boot.serves_by_peering() && is_field_accepted("serves_by_peering", now)) command["serves_by_peering"] = true;
+    if (boot.features() != 0) command["features"] = boot.features() & kSupportedFeatures;
+    if (boot.serves_by_peering()) command["serves_by_peering"] = true;
     bodies.push_back(command.dump(-1, ' ', false, json::error_handler_t::replace));
   }
   return bodies;
 }
 
-// The module of an earlier release rejects the fields that it lacks, and stays active until the upgrade is finalized.
-void LivenessTracker::handle_rejection(const pb::CommandError& error, ServiceTime now) {
-  if (error.code() == ErrorCode::kInvalidArgument) field_rejection_times_[error.field()] = now;
-}
-
-bool LivenessTracker::is_field_accepted(const std::string& name, ServiceTime now) const {
-  const auto rejection = field_rejection_times_.find(name);
-  return rejection == field_rejection_times_.end() || now - rejection->second >= kNewFieldOmissionDuration;
-}
-
 bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, const BootRequest& request, ServiceTime now) {
   const DaemonTimers& timers = get_timers(daemon, now);
   const ServiceTime down_duration = now - timers.state_start;
+  // A daemon need not send heartbeats after a shutdown.
+  if (daemon.down_reason() == fb::DownReason::Shutdown) return false;
   if (reports_.is_isolated(daemon.id())) return down_duration < kMaxBootHoldTimeouts * settings_.beacon_timeout;
   if (!timers.was_reported && daemon.down_reason() != fb::DownReason::Reports) return false;
-  if (now < request.first_time + kReportArrivalDelay) return true;
+  if (now < request.first_time + kReportArrivalDelay || reports_.is_mask_unjudged(daemon.id(), request.entry.notice()))
+    return true;
   // Its own reports may start later than those against it.
   const bool is_rack_down = mostly_down_racks_.contains(to_view(daemon.rack()));
-  return down_duration < (is_rack_down ? FailureReports::kLongDelay : FailureReports::kShortDelay);
+  return down_duration < (is_rack_down ? kRackReportDelay : FailureReports::kOppositionDelay);
 }
 
 bool LivenessTracker::is_boot_delayed(const fb::Daemon& daemon, ServiceTime now) {
@@ -365,13 +356,22 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
                           "latter holds for {} s of silence",
                           max_silence_seconds),
               "unset nodown, or run `clustermapctl daemon mark-down --force`");
-  add_warning(
-      reports_.get_unconfirmed_count(), "mark_down_blocked",
-      "are reported but stay up, because they send beacons and their reporters may be the ones that are cut off",
-      "check the data network, and run `clustermapctl daemon mark-down` for the side that has lost it");
+  add_warning(reports_.get_unconfirmed_count(), "mark_down_blocked",
+              "are reported but stay up, because they send beacons and the reports have no proof",
+              "check the data network, and run `clustermapctl daemon mark-down` for the side that has lost it");
   add_warning(held_boot_count_, "daemons_isolated",
-              "are kept down because they still report peers that the other daemons can reach",
-              "repair their data network; they boot when they withdraw their reports");
+              "are kept down because they still cannot reach the daemons that are up",
+              "repair their data network; they boot when they reach the witnesses and withdraw their reports");
+  add_warning(reports_.get_split_loser_count(), "network_split",
+              "are down by a fixed rule, because the data network is split and the witnesses favor neither side",
+              "repair the data network; `clustermapctl daemon list --down` shows the side that has lost");
+  const std::set<DaemonId>& proofless_ids = reports_.get_proofless_ids();
+  const size_t named_count = std::min(proofless_ids.size(), kMaxNamedDaemonCount);
+  add_warning(proofless_ids.size(), "reports_without_proof",
+              fmt::format("send failure reports without a proof, which count later or not at all: {}{}",
+                          fmt::join(proofless_ids.begin(), std::next(proofless_ids.begin(), named_count), ", "),
+                          named_count < proofless_ids.size() ? ", ..." : ""),
+              "make them send heartbeats to list_witness_daemons(), and pass each outcome to finish_heartbeat()");
   add_warning(overdue_out_count_, "mark_out_blocked",
               "are down but stay in, because of the flag noout, because their whole rack is down or because too few "
               "would be in",
@@ -421,16 +421,12 @@ bool LivenessTracker::is_flag_set(std::string_view flag, const fb::Daemon& daemo
 
 LivenessTracker::DaemonTimers& LivenessTracker::get_timers(const fb::Daemon& daemon, ServiceTime now) {
   DaemonTimers restarted{daemon.up_from_epoch(), daemon.up(), now, now, now};
-  restarted.instance_hash = absl::HashOf(to_view(daemon.instance_id()));
   DaemonTimers& timers = timers_.try_emplace(daemon.id(), restarted).first->second;
   const bool is_same_boot = timers.up_from_epoch == daemon.up_from_epoch();
   if (is_same_boot && timers.is_up == daemon.up()) return timers;
   restarted.was_reported = is_same_boot && timers.was_reported;
-  restarted.answers_beacon_requests = timers.answers_beacon_requests;
-  // The library boots a hung application again.
-  if (restarted.instance_hash == timers.instance_hash) restarted.hang_detector = timers.hang_detector;
   restarted.last_notice_time = restarted.last_boot_request_time = timers.last_boot_request_time;
-  reports_.set_silent(daemon.id(), false);
+  reports_.reset_daemon(daemon.id());
   return timers = restarted;
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "controller/failure_reports.h"
-#include "controller/hang_detector.h"
+#include "controller/witness_selector.h"
 #include "map/record_codec.h"
 #include "protocol/local.pb.h"
 #include "protocol/relay_control.pb.h"
@@ -26,9 +26,11 @@ struct LivenessSettings {
 // Each list_ function returns its commands until the records show their effect; the module checks them again.
 class LivenessTracker {
  public:
-  LivenessTracker(const RecordReader& records, const LivenessSettings& settings);
+  LivenessTracker(const RecordReader& records, const LivenessSettings& settings,
+                  WitnessSelector selector = WitnessSelector());
 
-  void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
+  // `age` is an upper bound of the time since the daemon sent the notice.
+  void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now, ServiceTime age = {});
   // For a notice that is too old for add_notice(). It restarts the beacon timeout, and can withdraw a failure report.
   // A shutdown counts once the daemon has also missed a beacon.
   void add_late_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
@@ -47,11 +49,12 @@ class LivenessTracker {
   // Call after list_failures().
   CommandBodies list_boots(ServiceTime now);
   CommandBodies list_mark_outs(ServiceTime now) const;
+  // Returns those of the last scan_daemons().
+  const CommandBodies& get_witness_changes() const { return witness_changes_; }
   // Names each guard that holds a transition back. Call after the functions above.
   std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
   // Reads every daemon record. An up daemon is doubtful until this leader has received a notice of its current boot.
   SuspectDaemons list_suspect_daemons(ServiceTime now) const;
-  void handle_rejection(const pb::CommandError& error, ServiceTime now);
 
  private:
   struct FailureEvidence {
@@ -77,22 +80,20 @@ class LivenessTracker {
     ServiceTime state_start{};
     ServiceTime last_beacon{};
     ServiceTime out_timer_start{};
-    bool was_reported = false;             // Its peers ended this boot.
-    bool answers_beacon_requests = false;  // By the route of its latest notice.
-    int beacon_request_count = 0;          // Since that notice.
+    bool was_reported = false;     // Its peers ended this boot.
+    int beacon_request_count = 0;  // Since its latest notice.
     ServiceTime next_beacon_request_time{};
     // Unlike `last_beacon`, only a received notice sets these.
     ServiceTime last_notice_time{};  // Of this boot, its request included.
     ServiceTime last_boot_request_time{};
-    size_t instance_hash = 0;
-    HangDetector hang_detector{};
     uint64_t failure_report_sequence = 0;  // The highest that the daemon has sent.
     ServiceTime last_late_notice_time{};   // Its arrival.
     // The arrival of a late shutdown that no beacon has followed.
     std::optional<ServiceTime> late_shutdown_time{};
   };
 
-  void add_failure_report(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
+  void add_failure_evidence(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now,
+                            ServiceTime age);
   void add_boot_request(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   const fb::Daemon* find_daemon(DaemonId id) const;
   bool is_flag_set(std::string_view flag, const fb::Daemon& daemon) const;
@@ -100,17 +101,17 @@ class LivenessTracker {
   ServiceTime get_last_notice_time(const fb::Daemon& daemon) const;
   FailureEvidence& get_evidence(const fb::Daemon& daemon);
   void check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now);
-  bool is_field_accepted(const std::string& name, ServiceTime now) const;
   bool may_be_isolated(const fb::Daemon& daemon, const BootRequest& request, ServiceTime now);
   bool is_boot_delayed(const fb::Daemon& daemon, ServiceTime now);
 
   const RecordReader& records_;
   LivenessSettings settings_;
   FailureReports reports_;
+  WitnessSelector witness_selector_;
+  CommandBodies witness_changes_;
   std::map<DaemonId, FailureEvidence> evidence_;
   std::map<DaemonId, BootRequest> boot_requests_;
   std::map<DaemonId, DaemonTimers> timers_;
-  std::map<std::string, ServiceTime> field_rejection_times_;
   ServiceTime listening_start_{};
   std::set<std::string, std::less<>> mostly_down_racks_;
   std::optional<ServiceTime> mass_silence_time_;

@@ -13,13 +13,7 @@ constexpr std::chrono::milliseconds kProbeInterval{500};
 bool RelayClocks::add_batch(const pb::RoutedMessage::Address& source, const pb::DaemonNoticeBatch& batch,
                             feed::TimePoint now, const NoticeHandler& on_notice) {
   const std::pair key(source.member_id(), source.connection_id());
-  if (batch.clock_ns() == 0) {
-    if (batch.entries().empty()) return false;
-    if (unclocked_relays_.size() >= kMaxRelayCount && !unclocked_relays_.contains(key)) clear_unclocked_relays();
-    const feed::TimePoint origin_time = unclocked_relays_[key].stall_detector.get_earliest_send_time(now);
-    for (const auto& entry : batch.entries()) on_notice(entry, origin_time);
-    return false;
-  }
+  if (batch.clock_ns() == 0) return false;  // A gateway's query has no notices.
   if (relays_.size() >= kMaxRelayCount && !relays_.contains(key))
     relays_.erase(std::ranges::min_element(relays_, {}, [](const auto& item) { return item.second.last_probe_time; }));
   Relay& relay = relays_[key];
@@ -46,23 +40,6 @@ bool RelayClocks::add_batch(const pb::RoutedMessage::Address& source, const pb::
   relay.first_probe_time = std::min(relay.first_probe_time, now);
   relay.last_probe_time = now;
   return true;
-}
-
-std::vector<pb::RoutedMessage::Address> RelayClocks::take_due_probes(feed::TimePoint now) {
-  std::vector<pb::RoutedMessage::Address> addresses;
-  for (auto& [key, relay] : unclocked_relays_) {
-    if (relay.last_probe_time > now - kProbeInterval) continue;
-    relay.last_probe_time = now;
-    pb::RoutedMessage::Address& address = addresses.emplace_back();
-    address.set_member_id(key.first);
-    address.set_connection_id(key.second);
-  }
-  return addresses;
-}
-
-void RelayClocks::record_probe_answer(const pb::RoutedMessage::Address& source, feed::TimePoint now) {
-  const auto relay = unclocked_relays_.find({source.member_id(), source.connection_id()});
-  if (relay != unclocked_relays_.end()) relay->second.stall_detector.record_activity(now);
 }
 
 }  // namespace clustermap::controller

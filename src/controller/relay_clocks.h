@@ -3,7 +3,6 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <vector>
 
 #include "feed/notice_age.h"
 #include "protocol/local.pb.h"
@@ -21,13 +20,6 @@ class RelayClocks {
   bool add_batch(const pb::RoutedMessage::Address& source, const pb::DaemonNoticeBatch& batch, feed::TimePoint now,
                  const NoticeHandler& on_notice);
 
-  // A relay of release 0.4 or earlier has no clock readings, but answers any RelayQuery. Its notices are dated to the
-  // start of a gap in those answers. Returns the relays to which one is due.
-  std::vector<pb::RoutedMessage::Address> take_due_probes(feed::TimePoint now);
-  void record_probe_answer(const pb::RoutedMessage::Address& source, feed::TimePoint now);
-  // Call while no probes are sent.
-  void clear_unclocked_relays() { unclocked_relays_.clear(); }
-
  private:
   struct Relay {
     feed::SenderClock clock;
@@ -35,14 +27,9 @@ class RelayClocks {
     feed::TimePoint last_probe_time = feed::TimePoint::min();
     std::deque<std::pair<feed::TimePoint, pb::DaemonNoticeBatch>> undated_batches;  // With their arrival times.
   };
-  struct UnclockedRelay {
-    feed::StallDetector stall_detector;
-    feed::TimePoint last_probe_time = feed::TimePoint::min();
-  };
 
   // By member id and connection id.
   std::map<std::pair<MemberId, uint64_t>, Relay> relays_;
-  std::map<std::pair<MemberId, uint64_t>, UnclockedRelay> unclocked_relays_;
 };
 
 }  // namespace clustermap::controller

@@ -24,7 +24,7 @@ EpochNumber get_current_boot(const RecordReader& records, DaemonId id) {
 }  // namespace
 
 DaemonNotices::DaemonNotices(DaemonId daemon_id, std::string instance_id, Sender sender)
-    : daemon_id_(daemon_id), instance_id_(std::move(instance_id)), sender_(std::move(sender)) {}
+    : daemon_id_(daemon_id), instance_id_(std::move(instance_id)), sender_(std::move(sender)), heartbeats_(daemon_id) {}
 
 DaemonState DaemonNotices::get_state(const RecordReader& records, TimePoint confirmation_time) const {
   using enum DaemonState::Phase;
@@ -66,9 +66,9 @@ void DaemonNotices::request_boot(std::vector<std::string> addresses) {
 
 void DaemonNotices::request_shutdown() { goal_ = Goal::kDown; }
 
-void DaemonNotices::report_failure(const RecordReader& records, DaemonId target_id) {
+void DaemonNotices::report_failure(const RecordReader& records, DaemonId target_id, TimePoint now) {
   const fb::Daemon* target = find_daemon(records, target_id);
-  if (target != nullptr) send_report(target_id, reports_[target_id] = {target->up_from_epoch()});
+  if (target != nullptr) send_report(records, target_id, reports_[target_id] = {target->up_from_epoch()}, now);
 }
 
 void DaemonNotices::withdraw_report(DaemonId target_id) {
@@ -76,7 +76,19 @@ void DaemonNotices::withdraw_report(DaemonId target_id) {
   if (entry == reports_.end()) return;
   entry->second.withdrawal_count = 1;
   ++report_sequence_;
-  send_report(target_id, entry->second);
+  sender_(make_report(target_id, entry->second));
+}
+
+void DaemonNotices::send_witness_changes(const RecordReader& records, TimePoint now) {
+  for (auto& [target_id, report] : reports_) {
+    if (report.has_sent_proof || report.withdrawal_count > 0) continue;
+    if (heartbeats_.get_proof_mask(records, target_id, report.target_up_from_epoch, now) != 0)
+      send_report(records, target_id, report, now);
+  }
+  if (goal_ != Goal::kUp || !is_up(records) || (!lacks_majority_ && heartbeats_.reaches_majority(records, now))) return;
+  pb::DaemonNotice notice;
+  notice.set_beacon(true);
+  send_notice(records, std::move(notice), now);
 }
 
 void DaemonNotices::repeat_notices(const RecordReader& records, TimePoint now, bool are_records_fresh) {
@@ -88,7 +100,7 @@ void DaemonNotices::repeat_notices(const RecordReader& records, TimePoint now, b
   });
   for (auto& [target_id, report] : reports_) {
     if (report.withdrawal_count > 0) ++report.withdrawal_count;
-    send_report(target_id, report);
+    send_report(records, target_id, report, now);
   }
 }
 
@@ -103,7 +115,8 @@ DaemonState::BootBlocker DaemonNotices::find_boot_blocker(const RecordReader& re
     if (report.withdrawal_count > 0 || report.target_up_from_epoch != get_current_boot(records, target_id)) continue;
     if (const fb::Daemon* target = find_daemon(records, target_id)) reported_hosts.insert(map::to_view(target->host()));
   }
-  if (reported_hosts.size() >= 2 && map::to_view(daemon->instance_id()) == instance_id_) return kIsolated;
+  if ((reported_hosts.size() >= 2 || lacks_majority_) && map::to_view(daemon->instance_id()) == instance_id_)
+    return kIsolated;
   return daemon->recent_down_count() >= map::kFlapCountThreshold ? kFlapDamping : kNone;
 }
 
@@ -125,8 +138,7 @@ void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now)
     replacement_epoch_limit_ = 0;
   } else if (phase == DaemonState::Phase::kUp) {
     is_boot_requested_ = false;
-    repeats_since_beacon_ = (repeats_since_beacon_ + 1) % kRepeatsPerBeacon;
-    if (repeats_since_beacon_ == 0) notice.set_beacon(true);
+    if (is_beacon_due(records, now)) notice.set_beacon(true);
   } else if (phase == DaemonState::Phase::kBooting) {
     // Without a notice under `noup`, a shutdown has nothing to wait for.
     if (!is_boot_deferred_ && blocker != DaemonState::BootBlocker::kNoupFlag)
@@ -142,7 +154,28 @@ void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now)
       notice.set_cancel_boot(daemon->up_from_epoch());
     }
   }
-  if (notice.body_case() != pb::DaemonNotice::BODY_NOT_SET) sender_(notice);
+  if (notice.body_case() != pb::DaemonNotice::BODY_NOT_SET) send_notice(records, std::move(notice), now);
+}
+
+bool DaemonNotices::is_beacon_due(const RecordReader& records, TimePoint now) {
+  repeats_since_beacon_ = (repeats_since_beacon_ + 1) % kRepeatsPerBeacon;
+  if (repeats_since_beacon_ == 0) return true;
+  const std::optional<map::WitnessMask> mask = heartbeats_.get_answered_mask(records, now);
+  if (!mask) return false;
+  const map::WitnessSet set(records);
+  if (lacks_majority_ || !set.is_majority(*mask)) return true;
+  if (majority_beacon_count_ > 0) {
+    --majority_beacon_count_;
+    return true;
+  }
+  const map::WitnessMask own_mask = set.get_mask(*find_daemon(records, daemon_id_));
+  if (own_mask == 0) return false;
+  size_t preceding_count = 0;
+  for (const DaemonId id : set.get_daemon_ids(std::countr_zero(own_mask))) {
+    if (id == daemon_id_) return true;
+    if (get_current_boot(records, id) != 0 && ++preceding_count == kFrequentBeaconDaemonCount) break;
+  }
+  return false;
 }
 
 void DaemonNotices::add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now) {
@@ -154,13 +187,33 @@ void DaemonNotices::add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_f
   last_boot_notice_ = {previous_up_from_epoch, now};
 }
 
-void DaemonNotices::send_report(DaemonId target_id, const Report& report) const {
+void DaemonNotices::send_report(const RecordReader& records, DaemonId target_id, Report& report, TimePoint now) {
+  pb::DaemonNotice notice = make_report(target_id, report);
+  if (report.withdrawal_count > 0) return sender_(notice);
+  const map::WitnessMask proof_mask = heartbeats_.get_proof_mask(records, target_id, report.target_up_from_epoch, now);
+  notice.mutable_failure_report()->set_proof_mask(proof_mask);
+  report.has_sent_proof = proof_mask != 0;
+  send_notice(records, std::move(notice), now);
+}
+
+void DaemonNotices::send_notice(const RecordReader& records, pb::DaemonNotice notice, TimePoint now) {
+  if (const std::optional<map::WitnessMask> mask = heartbeats_.get_answered_mask(records, now)) {
+    const map::WitnessSet set(records);
+    notice.mutable_witness_status()->set_sequence(set.get_sequence());
+    notice.mutable_witness_status()->set_answered_mask(*mask);
+    lacks_majority_ = !set.is_majority(*mask);
+    if (lacks_majority_) majority_beacon_count_ = kWithdrawalSendCount;
+  }
+  sender_(notice);
+}
+
+pb::DaemonNotice DaemonNotices::make_report(DaemonId target_id, const Report& report) const {
   pb::DaemonNotice notice;
   notice.mutable_failure_report()->set_target_id(target_id);
   notice.mutable_failure_report()->set_target_up_from_epoch(report.target_up_from_epoch);
   notice.mutable_failure_report()->set_withdrawn(report.withdrawal_count > 0);
   notice.mutable_failure_report()->set_sequence(report_sequence_);
-  sender_(notice);
+  return notice;
 }
 
 }  // namespace clustermap::feed

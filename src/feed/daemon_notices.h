@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/record_reader.h"
-#include "feed/freshness.h"
+#include "feed/heartbeat_log.h"
 #include "protocol/subscriber.pb.h"
 
 namespace clustermap::feed {
@@ -26,7 +26,7 @@ struct DaemonState {
     kNone,
     kNoupFlag,
     kFlapDamping,
-    kIsolated,  // Marked down, and still reporting up daemons on two hosts.
+    kIsolated,  // Marked down, and still reporting up daemons on two hosts or lacking a majority of the witnesses.
     kNotInMap,
   };
 
@@ -45,6 +45,9 @@ class DaemonNotices {
   static constexpr int kRepeatsPerBeacon = 10;
   // A withdrawal has no effect on the map that could end its repetition.
   static constexpr int kWithdrawalSendCount = 3;
+  // So many up daemons of each witness send a beacon with every repetition, so the controller always knows whether some
+  // side has a majority.
+  static constexpr size_t kFrequentBeaconDaemonCount = 4;
   // The controller acts on a boot notice for only 10 s, which also ends a boot that cannot be cancelled.
   static constexpr Duration kBootNoticeLifetime = std::chrono::seconds(13);
 
@@ -53,6 +56,8 @@ class DaemonNotices {
   // `confirmation_time` is that of `records`.
   DaemonState get_state(const RecordReader& records, TimePoint confirmation_time) const;
   bool is_up(const RecordReader& records) const;
+  // Unlike the rest of this class, it is thread-safe. Call send_witness_changes() when record_heartbeat() returns true.
+  HeartbeatLog& get_heartbeats() { return heartbeats_; }
 
   // Each of these six changes what repeat_notices() sends. The last two also send their notice at once.
 
@@ -64,8 +69,11 @@ class DaemonNotices {
   void set_automatic_boot(bool is_enabled) { boots_automatically_ = is_enabled; }
   // Declared by the following boots.
   void set_serves_by_peering(bool serves_by_peering) { serves_by_peering_ = serves_by_peering; }
-  void report_failure(const RecordReader& records, DaemonId target_id);
+  void report_failure(const RecordReader& records, DaemonId target_id, TimePoint now);
   void withdraw_report(DaemonId target_id);
+
+  // Sends each report that has gained a proof, and a beacon if the daemon lacks or has regained the majority.
+  void send_witness_changes(const RecordReader& records, TimePoint now);
 
   // Sends each notice whose effect `records` does not show. While the map has caught up, call it every kRepeatInterval
   // and after each of the first three functions above. `now` is on the clock of the confirmation time.
@@ -80,6 +88,7 @@ class DaemonNotices {
   struct Report {
     EpochNumber target_up_from_epoch = 0;
     int withdrawal_count = 0;  // The number of withdrawals sent.
+    bool has_sent_proof = false;
   };
   struct BootNotice {
     EpochNumber previous_up_from_epoch;
@@ -89,11 +98,18 @@ class DaemonNotices {
   DaemonState::BootBlocker find_boot_blocker(const RecordReader& records) const;
   void repeat_own_state(const RecordReader& records, TimePoint now);
   void add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now);
-  void send_report(DaemonId target_id, const Report& report) const;
+  bool is_beacon_due(const RecordReader& records, TimePoint now);
+  void send_report(const RecordReader& records, DaemonId target_id, Report& report, TimePoint now);
+  pb::DaemonNotice make_report(DaemonId target_id, const Report& report) const;
+  // Adds the witness status to `notice`.
+  void send_notice(const RecordReader& records, pb::DaemonNotice notice, TimePoint now);
 
   DaemonId daemon_id_;
   std::string instance_id_;
   Sender sender_;
+  HeartbeatLog heartbeats_;
+  bool lacks_majority_ = false;    // By the last witness status that was sent.
+  int majority_beacon_count_ = 0;  // The further beacons that announce a regained majority.
   Goal goal_ = Goal::kNone;
   bool boots_automatically_ = true;
   bool serves_by_peering_ = false;

@@ -15,6 +15,7 @@
 #include "map/record_codec.h"
 #include "map/token_hash.h"
 #include "map/tombstones.h"
+#include "map/witnesses.h"
 
 namespace clustermap::map {
 namespace {
@@ -256,6 +257,19 @@ constexpr ItemField<fb::AliveGroup> kAliveGroupFields[] = {
      write_member<&fb::AliveGroup::epochs>},
 };
 
+void write_witness_scopes(FieldWriter& field_writer, const fb::WitnessSet& set) {
+  JsonWriter& writer = *field_writer.begin_value();
+  writer.begin_array();
+  for (const fb::Witness* witness : *set.witnesses()) writer.write_value(to_view(witness->scope()));
+  writer.end_array();
+}
+
+constexpr ItemField<fb::WitnessSet> kWitnessSetFields[] = {
+    {{"sequence", kUnsigned, "Increases with each witness that is added or removed"},
+     write_member<&fb::WitnessSet::sequence>},
+    {{"scopes", kList<kString>, "The witnesses, each as `rack:NAME` or `host:NAME`"}, write_witness_scopes},
+};
+
 void write_public_keys(FieldWriter& field_writer, const fb::Client& client) {
   JsonWriter& writer = *field_writer.begin_value();
   writer.begin_array();
@@ -351,6 +365,7 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::Pool, kPoolFields>(kPoolPrefix, "pool", "Pool"),
     make_item_type<fb::ActingGroup, kActingGroupFields>(kActingGroupPrefix, "acting_group", "ActingGroup"),
     make_item_type<fb::AliveGroup, kAliveGroupFields>(kAliveGroupPrefix, "alive_group", "AliveGroup"),
+    make_item_type<fb::WitnessSet, kWitnessSetFields>(kWitnessPrefix, "witness_set", "WitnessSet"),
     make_item_type<fb::Flag, kFlagFields>(kFlagPrefix, "flag", "Flag"),
     make_item_type<fb::Attribute, kAttributeFields>(kAttributePrefix, "attribute", "Attribute"),
     make_item_type<fb::Member, kMemberFields>(kMemberPrefix, "member", "Member"),

@@ -163,6 +163,13 @@ int main(int argc, char** argv) {
   EXPECT(clustermap_visit_changes(&boot_map, &first_map, count_record, &change_count) == CLUSTERMAP_NOT_FOUND);
   check_pg_history(&boot_map);
   check_peering(&boot_map);
+  uint32_t witness_ids[CLUSTERMAP_MAX_WITNESS_DAEMONS];
+  size_t witness_count = 1;
+  EXPECT(clustermap_list_witness_daemons(client, witness_ids, &witness_count) == CLUSTERMAP_OK && witness_count == 0);
+  clustermap_heartbeat heartbeat = clustermap_start_heartbeat(1);
+  EXPECT(clustermap_finish_heartbeat(client, &heartbeat, false) == CLUSTERMAP_OK);
+  heartbeat.send_time_ns = INT64_MAX;
+  EXPECT(clustermap_finish_heartbeat(client, &heartbeat, true) == CLUSTERMAP_INVALID_ARGUMENT);
   EXPECT(clustermap_report_failure(client, 1) == CLUSTERMAP_OK);
   EXPECT(clustermap_withdraw_failure_report(client, 1) == CLUSTERMAP_OK);
   const uint32_t complete_ids[] = {0};

@@ -8,7 +8,7 @@ from clustermap import native
 from clustermap.subscriber import Subscriber, check_result
 
 __all__ = [
-    "DaemonProcess", "PgMapping", "Tombstone", "get_object_mapping", "get_pg_mapping", "is_daemon_lost",
+    "DaemonProcess", "Heartbeat", "PgMapping", "Tombstone", "get_object_mapping", "get_pg_mapping", "is_daemon_lost",
     "list_tombstones",
 ]
 
@@ -86,6 +86,15 @@ def list_tombstones(subscriber: Subscriber) -> list[Tombstone]:
     return [Tombstone(item.id, item.epoch, item.is_lost) for item in items]
 
 
+_MAX_WITNESS_DAEMONS = 64
+
+
+class Heartbeat(ctypes.Structure):
+    """A heartbeat that the daemon is sending to another, from `DaemonProcess.start_heartbeat`."""
+
+    _fields_ = [("peer_id", ctypes.c_uint32), ("send_time_ns", ctypes.c_int64)]
+
+
 class DaemonProcess:
     """Each method starts a request of the daemon that `subscriber` identifies, or raises SubscriptionError.
 
@@ -102,6 +111,37 @@ class DaemonProcess:
 
     def start_shutdown(self) -> None:
         self._call_function("clustermap_shut_down_daemon")
+
+    def list_witness_daemons(self) -> list[int]:
+        """Returns the daemons to probe besides the peers. Call it for each round, at least once per second."""
+        ids, count = (ctypes.c_uint32 * _MAX_WITNESS_DAEMONS)(), ctypes.c_size_t()
+        self._call_function("clustermap_list_witness_daemons", ids, ctypes.byref(count))
+        return list(ids[: count.value])
+
+    def start_heartbeat(self, peer_id: int) -> Heartbeat:
+        function = native.load_library().clustermap_start_heartbeat
+        function.restype = Heartbeat
+        heartbeat: Heartbeat = function(ctypes.c_uint32(peer_id))
+        return heartbeat
+
+    def finish_heartbeat(self, heartbeat: Heartbeat, is_answered: bool) -> None:
+        self._call_function("clustermap_finish_heartbeat", ctypes.byref(heartbeat), ctypes.c_bool(is_answered))
+
+    def has_witness_lease(self) -> bool:
+        has_lease = ctypes.c_bool()
+        self._call_function("clustermap_has_witness_lease", ctypes.byref(has_lease))
+        return has_lease.value
+
+    def get_witness_sequence(self) -> int:
+        sequence = ctypes.c_uint64()
+        self._call_function("clustermap_get_witness_sequence", ctypes.byref(sequence))
+        return sequence.value
+
+    def report_failure(self, target_id: int) -> None:
+        self._call_function("clustermap_report_failure", ctypes.c_uint32(target_id))
+
+    def withdraw_failure_report(self, target_id: int) -> None:
+        self._call_function("clustermap_withdraw_failure_report", ctypes.c_uint32(target_id))
 
     def confirm_alive(self, epoch: int) -> None:
         self._call_function("clustermap_confirm_alive", ctypes.c_uint64(epoch))

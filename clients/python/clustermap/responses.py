@@ -167,6 +167,12 @@ class RequiredFeature(TypedDict):
     version: int
 
 
+class WitnessSet(TypedDict):
+    sequence: int
+    scopes: list[str]
+    version: int
+
+
 RetiredDisk = TypedDict(
     "RetiredDisk",
     {
@@ -477,6 +483,7 @@ class MemberStatus(TypedDict):
     reachable: bool
     epoch: int
     key_sha256: NotRequired[str | None]
+    release: NotRequired[str | None]
     offered_module: str | None
 
 
@@ -712,6 +719,15 @@ class RequiredFeatureChange(TypedDict):
     operation: NotRequired[Literal["put", "delete"]]
     item: RequiredFeature | UndecodableItem | None
     previous_item: NotRequired[RequiredFeature | UndecodableItem | None]
+
+
+class WitnessSetChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["witness_set"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: WitnessSet | UndecodableItem | None
+    previous_item: NotRequired[WitnessSet | UndecodableItem | None]
 
 
 class TombstoneChange(TypedDict):

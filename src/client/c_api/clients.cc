@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "client/c_api/support.h"
+#include "client/daemon/heartbeats.h"
 #include "client/daemon/serving_gate.h"
 #include "client/past/past_intervals.h"
 #include "client/past/retained_maps.h"
@@ -253,9 +254,41 @@ clustermap_error clustermap_get_serving_map(const clustermap_client* client, clu
   });
 }
 
+clustermap_error clustermap_list_witness_daemons(clustermap_client* client,
+                                                 uint32_t daemon_ids[CLUSTERMAP_MAX_WITNESS_DAEMONS],
+                                                 size_t* daemon_count) {
+  static_assert(CLUSTERMAP_MAX_WITNESS_DAEMONS >= feed::HeartbeatLog::kMaxListedDaemonCount);
+  return call_guarded([&] {
+    const std::vector<DaemonId> ids = list_witness_daemons(*client->subscription);
+    std::ranges::copy(ids, daemon_ids);
+    *daemon_count = ids.size();
+  });
+}
+
+clustermap_heartbeat clustermap_start_heartbeat(uint32_t peer_id) { return {peer_id, read_heartbeat_clock()}; }
+
+clustermap_error clustermap_finish_heartbeat(clustermap_client* client, const clustermap_heartbeat* heartbeat,
+                                             bool is_answered) {
+  return call_guarded([&] {
+    if (!record_heartbeat(*client->subscription, heartbeat->peer_id, heartbeat->send_time_ns, is_answered)) return;
+    send_or_restart(client, &Subscription::change_notices, [](auto& notices, const auto& records) {
+      notices.send_witness_changes(records, os::BootClock::now());
+    });
+  });
+}
+
+clustermap_error clustermap_has_witness_lease(clustermap_client* client, bool* has_lease) {
+  return call_guarded([&] { *has_lease = has_witness_lease(*client->subscription); });
+}
+
+clustermap_error clustermap_get_witness_sequence(const clustermap_client* client, uint64_t* sequence) {
+  return call_guarded([&] { *sequence = get_witness_sequence(*client->subscription); });
+}
+
 clustermap_error clustermap_report_failure(clustermap_client* client, uint32_t target_id) {
-  return change_notices(client,
-                        [&](auto& notices, const auto& records) { notices.report_failure(records, target_id); });
+  return change_notices(client, [&](auto& notices, const auto& records) {
+    notices.report_failure(records, target_id, os::BootClock::now());
+  });
 }
 
 clustermap_error clustermap_withdraw_failure_report(clustermap_client* client, uint32_t target_id) {

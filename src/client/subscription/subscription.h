@@ -87,6 +87,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void change_notices(const NoticeChange& change);
   // Thread-safe. Throws as require_daemon() does.
   DaemonId get_daemon_id() const;
+  // Thread-safe, and only for a daemon.
+  feed::HeartbeatLog& get_heartbeats() { return notices_->get_heartbeats(); }
   // A report is dropped unless the daemon is up and connected.
   void report_status(StatusNotices notices);
   // Runs `change` on the daemon's peering requests. Those of consecutive calls are sent together.

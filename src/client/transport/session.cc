@@ -273,8 +273,24 @@ bool Session::is_daemon_up() const {
          implementation_->subscriber_.get_notices().is_up(get_epoch()->state.records);
 }
 
+std::vector<DaemonId> Session::list_witness_daemons() {
+  if (!get_epoch()) return {};
+  return implementation_->subscriber_.get_notices().get_heartbeats().list_witness_daemons(get_epoch()->state.records);
+}
+
+void Session::record_heartbeat(DaemonId peer_id, bool is_answered) {
+  if (!get_epoch()) return;
+  feed::DaemonNotices& notices = implementation_->subscriber_.get_notices();
+  const feed::TimePoint now = os::BootClock::now();
+  if (!notices.get_heartbeats().record_heartbeat(get_epoch()->state.records, peer_id, now, is_answered, now)) return;
+  notices.send_witness_changes(get_epoch()->state.records, now);
+  implementation_->finish_call();
+}
+
 void Session::report_failure(DaemonId target_id) {
-  if (get_epoch()) implementation_->subscriber_.get_notices().report_failure(get_epoch()->state.records, target_id);
+  if (get_epoch())
+    implementation_->subscriber_.get_notices().report_failure(get_epoch()->state.records, target_id,
+                                                              os::BootClock::now());
   implementation_->finish_call();
 }
 

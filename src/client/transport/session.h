@@ -94,6 +94,9 @@ class Session {
   void shut_down_daemon();
   // The current epoch shows this instance as up. False for any other identity.
   bool is_daemon_up() const;
+  // See feed::HeartbeatLog. The heartbeat is one that was sent and has ended just now.
+  std::vector<DaemonId> list_witness_daemons();
+  void record_heartbeat(DaemonId peer_id, bool is_answered);
   // Concerns the boot of `target_id` in the current epoch; has no effect if that daemon is not up.
   void report_failure(DaemonId target_id);
   void withdraw_failure_report(DaemonId target_id);

@@ -15,6 +15,7 @@ constexpr std::string_view kCriticalCodes[] = {
     "history_conflict",     // Members hold different histories.
     "history_diverged",     // This member's log differs from the committed one.
     "module_failing",       // The module may refuse every command.
+    "network_split",        // Healthy daemons are down, and their PGs may be inactive.
     "no_quorum",            // Writes fail and reads are stale.
     "pgs_below_min_size",   // They serve no writes.
     "pgs_inactive",         // They serve no requests.

@@ -16,6 +16,7 @@
 "GET /v1/tokens",
 "GET /v1/acting-sets",
 "GET /v1/features",
+"GET /v1/witnesses",
 "GET /v1/tombstones",
 "GET /v1/tombstones/{id}",
 "GET /v1/checkpoints",

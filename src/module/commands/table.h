@@ -8,13 +8,13 @@ namespace clustermap::module {
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
     kBlocklistCommands, kFlagCommands, kAttributeCommands, kTokenCommands, kRelayCommands, kAgentCommands,
     kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kRetiredDiskCommands, kRemovedKeyCommands,
-    kNextOnlyCommands;
+    kWitnessCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands,     &kBlocklistCommands, &kDaemonCommands,     &kRetiredDiskCommands,
-    &kRemovedKeyCommands, &kLivenessCommands,  &kOverrideCommands,   &kPoolCommands,
-    &kFlagCommands,       &kAttributeCommands, &kTokenCommands,      &kRelayCommands,
-    &kAgentCommands,      &kActingSetCommands, &kAliveEpochCommands, &kFeatureCommands,
+    &kClientCommands,   &kBlocklistCommands, &kDaemonCommands, &kRetiredDiskCommands, &kRemovedKeyCommands,
+    &kLivenessCommands, &kOverrideCommands,  &kPoolCommands,   &kFlagCommands,        &kAttributeCommands,
+    &kTokenCommands,    &kRelayCommands,     &kAgentCommands,  &kActingSetCommands,   &kAliveEpochCommands,
+    &kFeatureCommands,  &kWitnessCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

@@ -15,6 +15,7 @@ from faults.workload.subscribers import ALL_FEATURES, POOLS_SECTION, Subscriptio
 from faults.workload.threads import ThreadGroup
 from harness import wait_until
 from harness.subscribers import encode_public_key
+from harness.witnesses import make_failure_report
 
 # The ids are outside the ranges of clustermap-sim. Each reporter reports each target, which makes 600 reports.
 REPORTER_IDS = range(800_000, 800_020)
@@ -78,12 +79,12 @@ class Fleet:
         for daemon_id in TARGET_IDS:
             self._daemons[daemon_id].subscription.close()
         targets = self._list_daemons(TARGET_RACK, is_up=True)
+        witness_set = self._find_witness_set()
         start_time = get_time()
         for index, target in enumerate(targets):
             time.sleep(max(0, start_time + REPORT_DURATION_S * index / (len(targets) - 1) - get_time()))
-            report = {"target_id": target["id"], "target_up_from_epoch": target["up_from_epoch"]}
             for daemon_id in REPORTER_IDS:
-                self._daemons[daemon_id].notices.put({"failure_report": report})
+                self._daemons[daemon_id].notices.put(make_failure_report(target, witness_set))
         # The checker reports a target that stays up.
         with contextlib.suppress(AssertionError):
             wait_until(lambda: not self._list_daemons(TARGET_RACK, is_up=True), "the targets to be down")
@@ -129,6 +130,11 @@ class Fleet:
                 member_id=member_id,
                 start_time=start_time,
             )
+
+    def _find_witness_set(self):
+        """Returns None before an upgrade is finalized or during a fault. The reports then have no proofs."""
+        items = self._context.send_request(self._context.choose_member(), "GET", "/v1/witnesses")[1].get("items")
+        return items[0] if items else None
 
     def _list_daemons(self, rack, is_up):
         return self._context.read_current(f"/v1/daemons?rack={rack}&up={str(is_up).lower()}")["items"]

@@ -9,14 +9,10 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
-from harness.known_issues import check_promise, mark_known_issue
 from harness.signed_hello import SignedConnection
-from harness.slow_link import SlowLink
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, send_hello
 from harness.upgrades import transfer_leadership
 from integration.upgrades.test_guard_upgrade import OLD_PROGRAM
-from integration.restore.test_restore_limits import requires_release
-from integration.monitoring.test_silent_roles import start_releases
 
 MAX_NOTICE_AGE_S = 3
 
@@ -181,23 +177,6 @@ def test_delayed_withdrawal_ends_a_failure_report(cluster, follower):
         wait_until(lambda: not is_mark_down_due(notice, withdrawal), "the withdrawal of the reports", timeout_s=30)
 
 
-@mark_known_issue("a library of release 0.4 sends no clock readings")
-def test_report_without_clock_readings_that_the_network_delayed_is_ignored(cluster, follower):
-    with contextlib.closing(SlowLink(cluster.ports.allocate_ports(), follower.subscriber_port)) as link:
-        connection = send_hello(cluster, link.port, create_daemon(cluster, 0))
-        with contextlib.closing(connection):
-            expect_event(connection, "heartbeat")
-            send_report = make_report_sender(follower, connection)
-            # The link forwards the first report, of about 60 bytes, and then nothing for its transmission time.
-            link.bytes_per_second = 12
-            send_report(1, False)
-            time.sleep(0.5)
-            send_report(2, True)
-            time.sleep(MAX_NOTICE_AGE_S)
-            link.bytes_per_second = None
-            check_promise(count_clean_pgs(cluster, send_report, 3) == 0, "the delayed report counts")
-
-
 def test_report_behind_a_lasting_latency_is_ignored_but_not_after_a_stopped_clock(cluster, follower):
     latency_s = MAX_NOTICE_AGE_S + 0.2
 
@@ -241,17 +220,3 @@ def test_report_that_waited_in_a_replica_across_a_controller_restart_is_ignored(
                 for process_id in leader.find_process_ids("controller"):
                     os.kill(process_id, signal.SIGKILL)
             assert count_clean_pgs(cluster, send_report, used_bytes + 2) == 0
-
-
-@requires_release
-@mark_known_issue("a leader probes a relay of release 0.4 only after its first notice")
-def test_report_that_waited_in_an_old_member_across_a_change_of_leader_is_ignored(create_cluster):
-    _, old_member, next_leader = start_releases(create_cluster, "new old new")
-    cluster = old_member.cluster
-    with contextlib.closing(connect_daemon(old_member, 0)) as connection:
-        send_report = make_report_sender(old_member, connection)
-        assert count_clean_pgs(cluster, send_report, 1) == 0
-        with delay_notices(old_member.find_process_ids("relay")):
-            send_report(2, True)
-            transfer_leadership(next_leader)
-        check_promise(count_clean_pgs(cluster, send_report, 3) == 0, "the delayed report counts")

@@ -32,6 +32,13 @@ class Liveness : public testing::Test {
       daemon.instance_id = "instance";
       set_up_state(id, true);
     }
+    fb::WitnessSetT set;
+    set.sequence = 1;
+    for (DaemonId id = 0; id < daemons.size(); id += 4)
+      set.witnesses.push_back(
+          std::make_unique<fb::WitnessT>(fb::WitnessT{.scope = "rack:" + daemons[id].rack, .daemons = {id}}));
+    records.put_record(map::kWitnessSetKey, map::encode_record(set));
+    tracker.scan_daemons(now);
   }
 
   void set_up_state(DaemonId id, bool is_up) {
@@ -43,13 +50,21 @@ class Liveness : public testing::Test {
     pb::DaemonNoticeBatch::Entry entry;
     entry.set_relay_name(relay_name);
     entry.set_daemon_id(id);
-    entry.set_answers_beacon_requests(answers_beacon_requests);
     entry.set_instance_id("instance");
     return entry;
   }
 
+  pb::DaemonNoticeBatch::Entry make_report_entry(DaemonId id) const {
+    auto entry = make_entry(id);
+    if (proof_mask == 0) return entry;
+    entry.mutable_notice()->mutable_witness_status()->set_sequence(witness_sequence);
+    entry.mutable_notice()->mutable_witness_status()->set_answered_mask(0b111);
+    entry.mutable_notice()->mutable_failure_report()->set_proof_mask(proof_mask);
+    return entry;
+  }
+
   void send_report(DaemonId reporter_id, DaemonId target_id) {
-    auto entry = make_entry(reporter_id);
+    auto entry = make_report_entry(reporter_id);
     entry.mutable_notice()->mutable_failure_report()->set_target_id(target_id);
     entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(kBootEpoch);
     tracker.add_notice(entry, now);
@@ -73,7 +88,7 @@ class Liveness : public testing::Test {
   void send_reports(std::initializer_list<DaemonId> reporter_ids, EpochNumber up_from_epoch = kBootEpoch,
                     bool withdrawn = false) {
     for (const DaemonId id : reporter_ids) {
-      auto entry = make_entry(id);
+      auto entry = make_report_entry(id);
       entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(up_from_epoch);
       entry.mutable_notice()->mutable_failure_report()->set_withdrawn(withdrawn);
       tracker.add_notice(entry, now);
@@ -110,8 +125,9 @@ class Liveness : public testing::Test {
   }
 
   std::array<fb::DaemonT, 12> daemons;
-  std::string relay_name;  // Of every notice.
-  bool answers_beacon_requests = true;
+  std::string relay_name;               // Of every notice.
+  map::WitnessMask proof_mask = 0b111;  // Of every report.
+  uint64_t witness_sequence = 1;
   RecordSet records;
   LivenessTracker tracker{records, {}};
   ServiceTime now{};
@@ -123,9 +139,9 @@ TEST_F(Liveness, IgnoresAFailureReportThatItsWithdrawalHasOvertaken) {
     std::vector<pb::DaemonNoticeBatch::Entry> entries;
     feed::DaemonNotices notices(
         id, "instance", [&](const auto& notice) { *entries.emplace_back(make_entry(id)).mutable_notice() = notice; });
-    notices.report_failure(records, 0);
+    notices.report_failure(records, 0, {});
     notices.withdraw_report(0);
-    notices.report_failure(records, 0);
+    notices.report_failure(records, 0, {});
     tracker.add_notice(entries.at(1), now);
     tracker.add_notice(entries.at(0), now);
     renewed_reports.push_back(entries.at(2));
@@ -194,19 +210,12 @@ TEST_F(Liveness, LateShutdownCountsAlthoughReportsFollow) {
   EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0,"reason":"shutdown")")));
 }
 
-TEST_F(Liveness, FailureNamesItsFirstReportersUnlessTheModuleRejectsThem) {
-  daemons[0].features = 1;
-  set_up_state(0, true);
+TEST_F(Liveness, FailureNamesItsFirstReporters) {
   send_reports({4, 6});
   const CommandBodies failures = list_confirmed_failures();
   EXPECT_THAT(failures, ElementsAre(HasSubstr(R"("reporters":[4,6])")));
   send_reports({2, 8});
   EXPECT_EQ(tracker.list_failures(now), failures);
-  pb::CommandError error;
-  error.set_code("invalid_argument");
-  error.set_field("reporters");
-  tracker.handle_rejection(error, now);
-  EXPECT_THAT(tracker.list_failures(now), ElementsAre(testing::Not(HasSubstr("reporters"))));
 }
 
 class LivenessWithRackRelays : public Liveness {
@@ -225,6 +234,7 @@ class LivenessWithRackRelays : public Liveness {
       send_reports({4, 6});
       if (!tracker.list_failures(now).empty()) break;
       for (const DaemonId id : tracker.take_beacon_requests(now)) {
+        if (id != 0) continue;
         auto entry = make_entry(id);
         entry.mutable_notice()->set_beacon(true);
         ++request_count;
@@ -246,18 +256,6 @@ TEST_F(LivenessWithRackRelays, ATargetThatAnswersOneOfSixRequestsStaysUp) {
   EXPECT_EQ(request_count, 16);
 }
 
-TEST_F(LivenessWithRackRelays, ATargetBehindAnEarlierReleaseIsNotAskedForABeacon) {
-  answers_beacon_requests = false;
-  advance_time(1s);
-  EXPECT_EQ(run_until_failure(0), 8s);
-  EXPECT_EQ(request_count, 0);
-}
-
-TEST_F(LivenessWithRackRelays, NewLeaderDoesNotBelieveTheRelayAboutATargetWhoseRouteIsUnknown) {
-  tracker.clear_notices(now);
-  EXPECT_EQ(run_until_failure(0), 8s);
-}
-
 TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountWithThoseOfASecond) {
   send_reports({8});
   EXPECT_THAT(list_confirmed_failures(), SizeIs(1));
@@ -276,29 +274,10 @@ TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountOnceTheTargetMissesABea
 
 // A shorter report may be about a real failure in that rack, which must not let the relay mark its reporters down.
 TEST_F(LivenessWithRackRelays, ReportsOfOneOtherRackCountIfTheTargetKeepsReportingThatRack) {
-  auto entry = make_entry(0);
-  entry.mutable_notice()->mutable_failure_report()->set_target_id(4);
-  entry.mutable_notice()->mutable_failure_report()->set_target_up_from_epoch(kBootEpoch);
-  tracker.add_notice(entry, now);
+  proof_mask = 0;
+  send_report(0, 4);
   EXPECT_THAT(list_confirmed_failures(), IsEmpty());
   EXPECT_THAT(list_confirmed_failures(), ElementsAre(HasSubstr(R"("id":0)")));
-}
-
-TEST_F(Liveness, BootOmitsOnlyTheFieldThatTheModuleRejects) {
-  set_up_state(0, false);
-  auto entry = make_entry(0);
-  pb::DaemonNotice::Boot& boot = *entry.mutable_notice()->mutable_boot();
-  boot.set_previous_up_from_epoch(kBootEpoch);
-  boot.set_features(1);
-  boot.set_serves_by_peering(true);
-  tracker.add_notice(entry, now);
-  EXPECT_THAT(tracker.list_boots(now), ElementsAre(HasSubstr(R"("serves_by_peering":true)")));
-  pb::CommandError error;
-  error.set_code("invalid_argument");
-  error.set_field("serves_by_peering");
-  tracker.handle_rejection(error, now);
-  EXPECT_THAT(tracker.list_boots(now),
-              ElementsAre(testing::AllOf(HasSubstr("features"), testing::Not(HasSubstr("peering")))));
 }
 
 TEST_F(Liveness, FailureNeedsReportersOnTwoHosts) {
@@ -308,8 +287,52 @@ TEST_F(Liveness, FailureNeedsReportersOnTwoHosts) {
   EXPECT_THAT(tracker.list_failures(now), IsEmpty());
   advance_time(2s);
   EXPECT_THAT(tracker.list_failures(now),
-              ElementsAre(R"({"id":0,"reason":"reports","type":"daemon.fail","up_from_epoch":5})"));
+              ElementsAre(R"({"id":0,"reason":"reports","reporters":[2,3,4],"type":"daemon.fail","up_from_epoch":5})"));
   set_up_state(0, false);
+  EXPECT_THAT(tracker.list_failures(now), IsEmpty());
+}
+
+TEST_F(Liveness, ProofNeedsAMajorityOfTheCurrentWitnesses) {
+  proof_mask = 0b1010;
+  send_reports({4, 6});
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
+  proof_mask = 0b110;
+  witness_sequence = 2;
+  send_reports({4, 6});
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
+  witness_sequence = 1;
+  send_reports({4, 6});
+  EXPECT_THAT(list_confirmed_failures(), SizeIs(1));
+}
+
+TEST_F(Liveness, ProofEndsWithARepetitionThatLacksIt) {
+  send_reports({4, 6});
+  proof_mask = 0;
+  send_reports({6});
+  EXPECT_THAT(list_confirmed_failures(), IsEmpty());
+}
+
+TEST_F(Liveness, DaemonThatHasDiedDoesNotWinByItsLastReports) {
+  send_report(0, 4);
+  advance_time(1s);
+  send_reports({4});
+  advance_time(2s);
+  EXPECT_THAT(list_confirmed_failures(), ElementsAre(HasSubstr(R"("id":0)")));
+}
+
+TEST_F(Liveness, MasksOfAnEarlierBootDoNotCutADaemonOff) {
+  for (int count = 0; count < 5; ++count) {
+    advance_time(1s);
+    for (const DaemonId id : {0, 4}) {
+      auto entry = make_entry(id);
+      entry.mutable_notice()->mutable_witness_status()->set_sequence(1);
+      entry.mutable_notice()->mutable_witness_status()->set_answered_mask(id == 0 ? 0 : 0b111);
+      tracker.add_notice(entry, now);
+    }
+  }
+  EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0)")));
+  ++daemons[0].up_from_epoch;
+  set_up_state(0, true);
   EXPECT_THAT(tracker.list_failures(now), IsEmpty());
 }
 
@@ -353,27 +376,14 @@ TEST_F(Liveness, ReportThatBeganWhileItsSenderWasDownCountsWhenRepeatedAfterTheB
   EXPECT_EQ(repeat_reports({4, 8}, {0}, 100s), 2s);
 }
 
-TEST_F(Liveness, ReportsOfAnIsolatedDaemonWaitAMinuteAfterItsBoot) {
-  advance_time(1s);
-  for (const DaemonId id : {4, 8}) set_up_state(id, false);
-  EXPECT_EQ(repeat_reports({4, 8}, {0, 2}, 5s), 5s);
-  for (const DaemonId id : {4, 8}) set_up_state(id, true);
-  EXPECT_EQ(repeat_reports({4, 8}, {0, 2}, 100s), 60s);
-}
-
-TEST_F(Liveness, RackThatReportsMostRacksMarksOnlySilentDaemonsDown) {
+TEST_F(Liveness, RackWithoutProofsMarksOnlySilentDaemonsDown) {
+  proof_mask = 0;
   const std::vector<DaemonId> target_ids{0, 1, 2, 3, 4, 5, 6, 7};
   EXPECT_EQ(repeat_reports({8, 10}, target_ids, 1000s), 1000s);
-  EXPECT_THAT(list_warning_codes(), ElementsAre("mark_down_blocked"));
+  EXPECT_THAT(list_warning_codes(), ElementsAre("mark_down_blocked", "reports_without_proof"));
+  EXPECT_THAT(tracker.list_warnings(now).back().message(), testing::EndsWith(": 8, 10"));
   EXPECT_EQ(repeat_reports({8, 10}, target_ids, 100s, 2), 13s);
   EXPECT_THAT(tracker.list_failures(now), ElementsAre(HasSubstr(R"("id":0)"), HasSubstr(R"("id":1)")));
-}
-
-TEST_F(Liveness, ReportsThatAreNotRepeatedLastUntilTheirTargetsHaveMissedABeacon) {
-  advance_time(1s);
-  EXPECT_EQ(repeat_reports({8, 10}, {0, 1, 2, 3, 4, 5, 6, 7}, 1s, 8), 1s);
-  advance_time(12s, 8);
-  EXPECT_THAT(tracker.list_failures(now), SizeIs(8));
 }
 
 TEST_F(Liveness, TwoOfFiveHostsOfARackAreBelievedAfterTwoSeconds) {
@@ -386,7 +396,8 @@ TEST_F(Liveness, TwoOfFiveHostsOfARackAreBelievedAfterTwoSeconds) {
   EXPECT_EQ(repeat_reports({0, 1}, {5, 6}, 100s), 2s);
 }
 
-TEST_F(Liveness, NewLeaderBelievesDoubtedReportersOnceTheirTargetsIgnoreRequestsFor3Seconds) {
+TEST_F(Liveness, NewLeaderCountsReportsWithoutProofsOnceTheirTargetsIgnoreRequestsFor3Seconds) {
+  proof_mask = 0;
   advance_time(2s);
   tracker.clear_notices(now);
   const ServiceTime start_time = now;
@@ -443,6 +454,7 @@ TEST_F(Liveness, SilenceOfManyDaemonsOverridesEveryRatioInTheEnd) {
 }
 
 TEST_F(Liveness, OneReportConfirmsASilentDaemonAmongMany) {
+  proof_mask = 0;
   advance_time(299s, 6);
   send_reports({8});
   EXPECT_THAT(tracker.list_failures(now), IsEmpty());

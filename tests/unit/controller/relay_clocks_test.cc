@@ -39,31 +39,6 @@ class RelayClocksTest : public testing::Test {
   bool is_probe_due = false;
 };
 
-TEST_F(RelayClocksTest, DatesTheNoticesOfARelayWithoutClockReadingsToAGapInItsAnswers) {
-  const auto date_notice = [&] {
-    pb::DaemonNoticeBatch batch;
-    batch.add_entries();
-    TimePoint origin_time;
-    clocks.add_batch({}, batch, now, [&](const auto&, TimePoint time) { origin_time = time; });
-    return origin_time;
-  };
-  EXPECT_EQ(date_notice(), now);
-  EXPECT_EQ(clocks.take_due_probes(now).size(), 1);
-  EXPECT_THAT(clocks.take_due_probes(now), IsEmpty());
-  clocks.record_probe_answer({}, now);
-  const TimePoint gap_time = std::exchange(now, now + 5s);
-  EXPECT_EQ(date_notice(), gap_time);
-  clocks.record_probe_answer({}, now);
-  EXPECT_EQ(date_notice(), gap_time);
-  now += 1s;
-  EXPECT_EQ(date_notice(), now);
-
-  // A controller that did not lead has sent no probes.
-  clocks.clear_unclocked_relays();
-  now += 1h;
-  EXPECT_EQ(date_notice(), now);
-}
-
 TEST_F(RelayClocksTest, DatesTheFirstNoticesAfterARoundTrip) {
   EXPECT_THAT(add_notice(now - 20s), ElementsAre(TimePoint::min()));
   EXPECT_TRUE(is_probe_due);

@@ -149,7 +149,7 @@ TEST_F(DaemonNoticesTest, IsIsolatedWhileItReportsUpDaemonsOnTwoHosts) {
   for (const DaemonId target_id : {100, 200}) {
     EXPECT_EQ(get_state(), DaemonState{kBooting});
     put_daemon(target_id, true, 7, "target");
-    notices.report_failure(records, target_id);
+    notices.report_failure(records, target_id, {});
   }
   EXPECT_EQ(get_state(), (DaemonState{kBooting, kIsolated}));
   notices.withdraw_report(100);
@@ -172,7 +172,7 @@ TEST_F(DaemonNoticesTest, StaysDownWithoutAutomaticBootUntilTheNextRequest) {
 TEST_F(DaemonNoticesTest, RepeatsAReportUntilThatBootOfTheTargetEnds) {
   for (const bool has_target_rebooted : {false, true}) {
     put_daemon(kTargetId, true, 7, "target");
-    notices.report_failure(records, kTargetId);
+    notices.report_failure(records, kTargetId, {});
     EXPECT_EQ(advance_seconds(2).at(2).failure_report().target_up_from_epoch(), 7);
     put_daemon(kTargetId, has_target_rebooted, has_target_rebooted ? 8 : 7, "target");
     EXPECT_TRUE(advance_seconds(2).empty());
@@ -181,7 +181,7 @@ TEST_F(DaemonNoticesTest, RepeatsAReportUntilThatBootOfTheTargetEnds) {
 
 TEST_F(DaemonNoticesTest, RepeatsAWithdrawalAFixedNumberOfTimes) {
   put_daemon(kTargetId, true, 7, "target");
-  notices.report_failure(records, kTargetId);
+  notices.report_failure(records, kTargetId, {});
   advance_seconds(1);
   notices.withdraw_report(kTargetId);
   const auto withdrawals = advance_seconds(20);

@@ -1,0 +1,28 @@
+#include "clustermap-sim/data_network.h"
+
+namespace clustermap::sim {
+
+void DataNetwork::probe_peers(DaemonId id, Subscriber& daemon) {
+  if (const auto reported = reported_ids_.find(id); reported != reported_ids_.end()) {
+    for (const DaemonId target_id : reported->second) daemon.record_heartbeat(target_id, is_reachable(id, target_id));
+    std::erase_if(reported->second, [&](DaemonId target_id) { return is_reachable(id, target_id); });
+  }
+  probe_witnesses(id, daemon);
+}
+
+void DataNetwork::report_failure(DaemonId id, Subscriber& daemon, DaemonId target_id) {
+  constexpr int kUnansweredHeartbeatCount = 2;
+  reported_ids_[id].insert(target_id);
+  for (int count = 0; count < kUnansweredHeartbeatCount; ++count) {
+    daemon.record_heartbeat(target_id, false);
+    probe_witnesses(id, daemon);
+  }
+  daemon.report_failure(target_id);
+}
+
+void DataNetwork::probe_witnesses(DaemonId id, Subscriber& daemon) const {
+  for (const DaemonId peer_id : daemon.list_witness_daemons())
+    daemon.record_heartbeat(peer_id, is_reachable(id, peer_id));
+}
+
+}  // namespace clustermap::sim

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "controller/types.h"
+#include "map/witnesses.h"
+
+namespace clustermap::controller {
+
+// Tells the sides of a partition apart by the witnesses that each daemon reaches. Does no I/O.
+//
+// All daemons that reach a majority form one side. Any other side is the daemons that have the same mask. The sides
+// have a fixed order: more witnesses rank higher, and among equally many, the side that has the first witness in which
+// they differ. A side *outranks* a daemon without a majority if it has a majority, or if it ranks higher and the daemon
+// reaches at most half of its witnesses. Nothing outranks the highest side, so it is never marked down here.
+class PartitionSides {
+ public:
+  // After a change of the network, every mask shows it within this time, given one heartbeat per second.
+  static constexpr ServiceTime kMaskSettleTime{1500};
+
+  // `mask` is of the current sequence of `set`. `send_time` is when `sender` sent it. Only an up daemon forms a side.
+  void add_mask(const map::WitnessSet& set, const fb::Daemon& sender, map::WitnessMask mask, ServiceTime send_time);
+  void clear_masks();
+  void drop_expired_masks(ServiceTime now);
+
+  std::vector<DaemonId> list_minority_ids() const;
+  bool has_majority_side() const { return side_times_.contains(kMajoritySide); }
+  bool lacks_majority(DaemonId id) const { return minority_daemons_.contains(id); }
+  // The daemon has lacked a majority for so long that the masks of all sides have settled.
+  bool is_settled_minority(DaemonId id) const;
+  bool is_outranked(DaemonId id) const;
+  // The daemon was outranked by a mask that was sent while it lacked a majority, with kMaskSettleTime to spare before
+  // and after. So a failure or a repair of the whole network, which daemons notice at different times, cuts none off.
+  // The masks of an earlier boot do not count.
+  bool is_cut_off(const fb::Daemon& record) const;
+
+ private:
+  static constexpr map::WitnessMask kMajoritySide = ~map::WitnessMask{0};
+
+  // The send times of a daemon's uninterrupted masks without a majority, and the latest of these masks.
+  struct MinorityDaemon {
+    EpochNumber up_from_epoch = 0;
+    map::WitnessMask mask = 0;
+    ServiceTime first_time{};
+    ServiceTime last_time{};
+  };
+
+  static bool outranks(map::WitnessMask side, map::WitnessMask mask);
+
+  std::map<DaemonId, MinorityDaemon> minority_daemons_;
+  std::map<map::WitnessMask, std::set<ServiceTime>> side_times_;  // The recent send times of each side's masks.
+};
+
+}  // namespace clustermap::controller

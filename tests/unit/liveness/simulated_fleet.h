@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <random>
+
+#include "controller/liveness_tracker.h"
+#include "feed/daemon_notices.h"
+#include "records/record_set.h"
+
+namespace clustermap::test {
+
+using controller::ServiceTime;
+
+struct FleetShape {
+  uint32_t site_count = 1;
+  uint32_t racks_per_site = 3;
+  uint32_t hosts_per_rack = 2;
+  uint32_t daemons_per_host = 1;
+};
+
+// Runs the library's DaemonNotices and HeartbeatLog for each daemon, and the controller's LivenessTracker and
+// BatchSchedule, in simulated time. It models the storage system's heartbeats, both networks, and the module without
+// its guards. Every daemon holds the newest map, and none sends status reports.
+class SimulatedFleet {
+ public:
+  static constexpr ServiceTime kStep{100};
+
+  struct Daemon {
+    fb::DaemonT record;
+    uint32_t site = 0;
+    uint32_t rack = 0;
+    uint32_t host = 0;
+    std::set<DaemonId> peer_ids;
+    bool probes_witnesses = true;  // Otherwise it reports as a program that was written for release 0.5.
+    bool is_hung = false;          // It neither sends nor answers heartbeats, but its library runs.
+    bool reaches_service = true;
+    bool loses_all_reports = false;
+    ServiceTime notice_delay{};
+    int down_count = 0;
+    std::optional<ServiceTime> first_down_time;
+  };
+
+  SimulatedFleet(const FleetShape& shape, uint64_t seed);
+  ~SimulatedFleet();
+
+  void add_peers(DaemonId id, DaemonId peer_id);
+  void run_for(ServiceTime duration);
+  // The controller forgets all notices.
+  void change_leader() { tracker_.clear_notices(now); }
+  bool has_warning(std::string_view code) const;
+  // Whether daemons that satisfy `is_member` are in a majority of the witnesses.
+  bool has_witness_majority(const std::function<bool(const Daemon&)>& is_member) const;
+
+  std::mt19937_64 random_engine;
+  std::vector<Daemon> daemons;
+  // The data network. It must be symmetric.
+  std::function<bool(const Daemon&, const Daemon&)> is_link_up = [](auto&, auto&) { return true; };
+  ServiceTime heartbeat_interval{500};  // Also the timeout of a heartbeat.
+  double notice_loss_ratio = 0;
+  RecordSet records;
+  ServiceTime now{};
+  int failure_epoch_count = 0;
+
+ private:
+  struct Process;
+  struct Notice {
+    pb::DaemonNoticeBatch::Entry entry;
+    ServiceTime send_time;
+  };
+
+  feed::TimePoint get_clock_time() const { return feed::TimePoint(std::chrono::hours(1) + now); }
+  void send_notice(DaemonId id, const pb::DaemonNotice& notice);
+  void run_daemon(DaemonId id);
+  void finish_heartbeat(DaemonId id, DaemonId peer_id, feed::TimePoint send_time, bool is_answered);
+  void run_controller();
+  void apply_commands(const controller::CommandBodies& bodies);
+  void store_daemon(DaemonId id);
+
+  std::vector<std::string> site_names_;
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::multimap<ServiceTime, Notice> notices_;  // By arrival time.
+  controller::LivenessTracker tracker_;
+  controller::BatchSchedule failure_schedule_, boot_schedule_;
+  EpochNumber epoch_ = 1;
+};
+
+}  // namespace clustermap::test
