@@ -35,6 +35,9 @@ each with three past maps, on 32 cores with a load of about 80.
 | Longest call until then | 4 to 5 ms | 22 to 38 ms |
 | The helper's private memory | | 3.5 MB |
 
+The trial of an epoch that changes one daemon took 25 to 51 µs at the median and 128 to 459 µs at p99, in three runs of
+1,000 epochs with a load of about 32.
+
 ## Rejected details
 
 - Detaching the helper by a double fork hides it from the application's `wait()`, but leaves a zombie for each trial in
