@@ -553,6 +553,7 @@ class Claims(TypedDict):
     items: list[Claim]
     overruled_subscribers: list[str]
     listening_member_ids: list[int]
+    request_id: NotRequired[str]
 
 
 class Budget(State):

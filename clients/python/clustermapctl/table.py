@@ -8,7 +8,7 @@ from typing import Any
 
 from clustermapctl import arguments as shared
 from clustermapctl import bulk_import, completion, epochs, faults, keys, readiness, reads, record_history, undo
-from clustermapctl import values, views, writes
+from clustermapctl import claims, values, views, writes
 from clustermapctl import maintenance, restore, selection, steps, token_secrets
 from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
@@ -314,6 +314,21 @@ _SERVICE = [
         "member remove", "Remove a member", "DELETE /v1/members/{id}", shared.MEMBER_ID,
         Argument("--force", "permit a cluster of one member", action="store_const", const=True),
         consequence="member {id} will permanently leave the cluster",
+    ),
+    Operation(
+        "member resume", "End the wait of a bare majority after a reboot", "POST /v1/recovery/resume",
+        [], claims.resume_recovery, claims.render_claims, None,
+        "acknowledged commands will be lost if a listening member has booted from a snapshot",
+    ),
+    _define_read(
+        "claim list", "List the subscribers that hold epochs which the members lack", "/v1/claims",
+        render=claims.render_claims,
+    ),
+    Operation(
+        "claim overrule", "Ignore the claims of a faulty subscriber, which ends their data_lost",
+        "POST /v1/claims/overrule", [Argument("subscriber", "a subscriber or a forwarder from `claim list`")],
+        claims.overrule_claims, claims.render_claims, None,
+        "acknowledged commands will be lost if the claim of {subscriber} is true",
     ),
     _define_cluster_operation(
         "revocation add", "Deny the key of a leaked certificate", "POST /v1/revocations",

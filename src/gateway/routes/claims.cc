@@ -7,7 +7,7 @@
 namespace clustermap::gateway {
 namespace {
 
-Response make_claims_response(const pb::ReplicaStatus& status) {
+Json describe_claims(const pb::ReplicaStatus& status) {
   Json items = Json::array();
   for (const pb::EpochClaim& claim : status.claim_ledger().claims()) {
     items.push_back({{"subscriber", claim.subscriber()},
@@ -15,11 +15,11 @@ Response make_claims_response(const pb::ReplicaStatus& status) {
                      {"hash", encode_hex(claim.hash())},
                      {"forwarders", claim.forwarders()}});
   }
-  return make_json_response({{"member_id", status.member_id()},
-                             {"epoch", status.epoch()},
-                             {"items", std::move(items)},
-                             {"overruled_subscribers", status.claim_ledger().overruled_subscribers()},
-                             {"listening_member_ids", status.listening_member_ids()}});
+  return {{"member_id", status.member_id()},
+          {"epoch", status.epoch()},
+          {"items", std::move(items)},
+          {"overruled_subscribers", status.claim_ledger().overruled_subscribers()},
+          {"listening_member_ids", status.listening_member_ids()}};
 }
 
 // Both decisions are idempotent, so a caller that gets no answer repeats them.
@@ -30,14 +30,16 @@ void send_decision(Services& services, const ExchangePtr& exchange, pb::ReplicaR
     // Without a quorum there is no audit trail.
     spdlog::warn("operator_decision route={:?} principal={} body={:?}", exchange->route_name,
                  exchange->caller.principal, exchange->body);
-    exchange->send_response(make_claims_response(reply.status()));
+    Json body = describe_claims(reply.status());
+    body["request_id"] = exchange->request_id;
+    exchange->send_response(make_json_response(body));
   });
 }
 
 }  // namespace
 
 void handle_list_claims(Services& services, const ExchangePtr& exchange) {
-  exchange->send_response(make_claims_response(services.replica.get_status()));
+  exchange->send_response(make_json_response(describe_claims(services.replica.get_status())));
 }
 
 void handle_overrule_claims(Services& services, const ExchangePtr& exchange) {

@@ -244,7 +244,7 @@ def test_operator_overrules_a_faulty_daemon(create_cluster, has_past_epoch):
     target = "/v1/claims/overrule"
     assert second.send_request("POST", target, {"subscriber": "daemon:0"}, token=reader_token).status == 403
     assert second.send_request("POST", target, {"subscriber": "daemon:1"}).status == 404
-    assert second.send_request("POST", target, {"subscriber": 0}).status == 400
+    assert second.send_request("POST", target, {"subscriber": 0}).status == 422
     assert clustermapctl.get_json("claim overrule daemon:0 --yes")["overruled_subscribers"] == ["daemon:0"]
     create_daemons(cluster, [3])
 
