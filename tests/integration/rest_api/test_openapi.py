@@ -1,18 +1,21 @@
 """Holds /v1/openapi.json, and the metric names in the manual, to the behaviour of a running cluster."""
 
+import contextlib
 import re
 
 import pytest
 from jsonschema import Draft202012Validator
 
 from harness import REPOSITORY_DIRECTORY, wait_until
-from harness.subscribers import create_daemon, grant_client, send_hello
+from harness.subscribers import boot_daemon, connect_daemon, create_daemon, grant_client, send_hello
 from harness.tokens import create_token
 
 TARGETS = {
     "/v1/commands/{request_id}": "/v1/commands/setup",
     "/v1/commands/{request_id}/cancel": "/v1/commands/absent/cancel",
     "/v1/daemons/{id}": "/v1/daemons/1",
+    "/v1/tombstones/{id}": "/v1/tombstones/4",
+    "/v1/checkpoints/{id}": "/v1/checkpoints/setup",
     "/v1/pools/{name}": "/v1/pools/volumes",
     "/v1/clients/{name}": "/v1/clients/vm-1",
     "/v1/members/{id}": "/v1/members/9",
@@ -33,6 +36,10 @@ def member(open_cluster):
         member = cluster.members[0]
         for daemon_id in (1, 2, 3):
             create_daemon(cluster, daemon_id)
+        with contextlib.closing(connect_daemon(member, 4)) as connection:
+            boot_daemon(member, connection, 4)
+        removal = {"type": "daemon.remove", "id": 4, "force": True}
+        cluster.apply_command({"type": "batch", "commands": [removal], "import": {"id": "setup", "if_version": 0}})
         cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}, request_id="setup")
         schemas = member.get("/v1/openapi.json").json["components"]["schemas"]
         for name in "OverrideSet BlocklistAdd FlagSet RelayAdd AgentAdd AttributeSet FeatureRequire".split():
