@@ -93,7 +93,9 @@ def finish_restore(invocation: Invocation) -> Any:
     if options.incomplete and options.remove_keys:
         raise UsageError("expected only one of --accept-loss and --remove-keys")
     _wait_for_answers(invocation)
-    fields = invocation.get_fields() | ({"incomplete": "keys_removed"} if options.remove_keys else {})
+    fields = invocation.get_fields()
+    if options.remove_keys:
+        fields["incomplete"] = "keys_removed"
     request_id = invocation.begin_write()
     try:
         return invocation.client.finish_restore(request_id, **fields)
