@@ -90,7 +90,8 @@ def test_an_agent_that_is_mostly_paused_shows_through_a_rack_relay(cluster):
         assert agents["prompt"]["relay"].startswith("member-") and agents["prompt"]["release"].startswith("0.6.")
         assert (agents["absent"]["state"], agents["absent"]["epoch"]) == ("disconnected", None)
         wait_until(lambda: get_propagation(cluster)["current_count"] == 3, "three current subscribers")
-        assert ("absent", "unavailable") in [(item["name"], item["state"]) for item in get_propagation(cluster)["slowest"]]
+        slowest = get_propagation(cluster)["slowest"]
+        assert ("absent", "unavailable") in [(item["name"], item["state"]) for item in slowest]
         cluster.apply_command({"type": "agent.remove", "host": "absent"})
 
         def pause_agent():
