@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -143,6 +144,13 @@ class Agent final : Environment, client::SessionListener {
     event.mutable_generation()->set_sections(sections);
     event.mutable_generation()->set_descriptor_count(descriptors.size());
     return server_->try_send_event(id, event, descriptors);
+  }
+
+  // The other half is for those that are requested, and those of closed connections.
+  size_t get_max_unread_generation_count() const override {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    return limit.rlim_cur / 2 / store_.get_generation()->get_descriptors(kPublishedSections).size();
   }
 
   bool is_peer_closed(SubscriberId id) const override { return server_->is_peer_closed(id); }

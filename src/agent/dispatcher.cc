@@ -55,6 +55,7 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
     case pb::AttachmentRequest::kGenerationMapped:
       if (!subscriber.offered_epoch) return Error{ErrorCode::kMalformed, "generation_mapped answers no generation"};
       subscriber.mapped_epoch = *std::exchange(subscriber.offered_epoch, std::nullopt);
+      offered_ids_.erase(id);
       report_held_epoch(id, subscriber);
       break;
     case pb::AttachmentRequest::kGetGeneration:
@@ -106,6 +107,7 @@ void Dispatcher::remove_subscriber(SubscriberId id) {
   pending_admissions_.erase(id);
   if (subscribers_.erase(id) == 0) return;
   notified_ids_.erase(id);
+  offered_ids_.erase(id);
   past_epochs_.remove_subscriber(id);
   reporter_.report_detached(id);
 }
@@ -357,17 +359,20 @@ void Dispatcher::disconnect_subscriber(SubscriberId id, const Error& reason) {
   environment_.close_connection(id, reason);
 }
 
-// One generation at a time is in transit, so a paused subscriber keeps at most two in memory.
+// One generation at a time is in transit, so a paused subscriber keeps at most two in memory. Waiting for a request
+// costs a round trip, during which epoch events are skipped, so that happens only while many generations are unread.
 bool Dispatcher::try_transfer_generation(SubscriberId id, Subscriber& subscriber) {
-  if (subscriber.offered_epoch) return false;
-  if (subscriber.transfer == Transfer::kUnannounced) {
+  if (subscriber.offered_epoch || subscriber.transfer == Transfer::kAnnounced) return false;
+  if (subscriber.transfer == Transfer::kUnannounced && subscriber.requests_generations &&
+      offered_ids_.size() >= environment_.get_max_unread_generation_count()) {
     pb::AttachmentEvent event;
     event.set_generation_ready(true);
     if (environment_.try_send_event(id, event)) subscriber.transfer = Transfer::kAnnounced;
-  }
-  if (subscriber.transfer != Transfer::kRequested || !environment_.try_send_generation(id, subscriber.sections))
     return false;
-  if (subscriber.requests_generations) subscriber.transfer = Transfer::kUnannounced;
+  }
+  if (!environment_.try_send_generation(id, subscriber.sections)) return false;
+  subscriber.transfer = Transfer::kUnannounced;
+  offered_ids_.insert(id);
   return true;
 }
 

@@ -126,6 +126,7 @@ class Dispatcher {
   std::map<SubscriberId, PendingAdmission> pending_admissions_;
   std::map<SubscriberId, Subscriber> subscribers_;
   std::set<SubscriberId> notified_ids_;  // Those that asked for an event at each epoch.
+  std::set<SubscriberId> offered_ids_;   // Those with an `offered_epoch`.
   ReaderSet readers_;
   Reporter reporter_;
   PastEpochQueue past_epochs_;

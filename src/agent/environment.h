@@ -42,6 +42,9 @@ class Environment {
   // After a result of false, Dispatcher::handle_writable() follows.
   virtual bool try_send_event(SubscriberId id, const pb::AttachmentEvent& event) = 0;
   virtual bool try_send_generation(SubscriberId id, SectionMask sections) = 0;
+  // How many generations may wait in sockets. Their descriptors count against the agent's RLIMIT_NOFILE until they are
+  // read.
+  virtual size_t get_max_unread_generation_count() const = 0;
   virtual bool is_peer_closed(SubscriberId id) const = 0;
   virtual void close_connection(SubscriberId id, const Error& reason) = 0;
 };

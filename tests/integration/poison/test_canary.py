@@ -212,13 +212,14 @@ def test_a_fence_refuses_an_instance_before_the_canary_has_passed_it(create_clus
 @pytest.mark.parametrize("cause", ["pause", "hold"])
 def test_a_fence_refuses_an_instance_at_an_agent_and_a_relay_below_a_member(create_cluster, cause):
     cluster = create_cluster("clustermapd-faults", member_count=1)
-    relay = cluster.add_relay("top", rack="north")
+    relay = cluster.add_relay("edge")
+    cluster.add_relay("top", rack="north").start()
     relay.start()
     credentials = grant_client(cluster, "direct")
-    with Host(cluster, "member-fed", "clustermapd-faults") as first_host, contextlib.ExitStack() as cleanup:
-        second_host = cleanup.enter_context(Host(cluster, "relay-fed", "clustermapd-faults"))
+    with Host(cluster, "first", "clustermapd-faults") as first_host, contextlib.ExitStack() as cleanup:
+        second_host = cleanup.enter_context(Host(cluster, "second", "clustermapd-faults"))
         cluster.apply_command(
-            {"type": "agent.add", "host": "relay-fed", "public_key": second_host.agent.public_key, "rack": "north"}
+            {"type": "agent.add", "host": "second", "public_key": second_host.agent.public_key, "rack": "north"}
         )
         hosts = [first_host, second_host]
         readers = [host.attach_client(host.agent.host, program=READER) for host in hosts]
@@ -230,7 +231,7 @@ def test_a_fence_refuses_an_instance_at_an_agent_and_a_relay_below_a_member(crea
         else:
             create_pool(cluster, "unchecked.index.abort")
             wait_for_hold(cluster, "p/pool/")
-        for name in ("member-fed", "relay-fed", "direct"):
+        for name in ("first", "second", "direct"):
             cluster.apply_command({"type": "blocklist.add", "client": name, "instance_id": "fenced"})
 
         for host, reader in zip(hosts, readers):

@@ -290,8 +290,9 @@ TEST(Dispatcher, AsksAMemberBeforeItAdmitsOnAStaleMap) {
   EXPECT_TRUE(host.receive_event(3));
 }
 
-TEST(Dispatcher, SendsNoDescriptorsToAPausedSubscriber) {
+TEST(Dispatcher, SendsNoDescriptorsToAPausedSubscriberAtItsLimit) {
   Scenario scenario;
+  scenario.host.max_unread_generation_count = 0;
   Application application = make_application(false, 0);
   application.requests_generations = true;
   const SubscriberId id = scenario.attach_and_map(application);

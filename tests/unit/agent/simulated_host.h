@@ -54,6 +54,7 @@ class SimulatedHost final : Environment {
   std::map<SubscriberId, Process> processes;
   bool compacts_next_epoch = false;
   bool has_relay = false;
+  size_t max_unread_generation_count = 2;
   std::vector<pb::AccessQuery> access_queries;
   std::optional<feed::TimePoint> confirmation_request_time;
   std::deque<pb::HistoryQuery> past_epoch_requests;
@@ -76,6 +77,7 @@ class SimulatedHost final : Environment {
   void send_request(pb::SubscriberRequest request) override;
   bool try_send_event(SubscriberId id, const pb::AttachmentEvent& event) override;
   bool try_send_generation(SubscriberId id, SectionMask sections) override;
+  size_t get_max_unread_generation_count() const override { return max_unread_generation_count; }
   bool is_peer_closed(SubscriberId id) const override { return processes.at(id).is_closed; }
   void close_connection(SubscriberId id, const Error& reason) override;
 
