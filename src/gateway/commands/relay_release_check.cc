@@ -14,7 +14,7 @@ constexpr auto kAnswerTimeout = 3s;
 constexpr auto kMemberTimeout = 500ms;
 // A relay of the map that is absent for this long has been stopped, rather than being in a failover.
 constexpr auto kAbsentRelayTimeout = 2s;
-// The parents' reports still name a relay's previous process for up to 3 s.
+// The parents' reports and health still name a relay's previous process for up to 3 s.
 constexpr auto kOutdatedReportTimeout = 4s;
 
 class ReleaseCollector final : public RelayQueries::Collector {
@@ -43,9 +43,12 @@ class ReleaseCollector final : public RelayQueries::Collector {
     }
     FleetMonitor fleet;
     fleet.update_warnings(services_.replica.get_state().records, answers);
+    // Health also has a relay that has just fallen silent, and may still be running.
     std::set<std::string> messages;
-    for (const Warning& warning : fleet.get_relay_warnings()) {
-      if (warning.code() == "relay_outdated") messages.insert(warning.message());
+    for (const auto& warnings : {fleet.get_relay_warnings(), services_.health.get_warnings()}) {
+      for (const Warning& warning : warnings) {
+        if (warning.code() == "relay_outdated") messages.insert(warning.message());
+      }
     }
     if (!messages.empty()) {
       if (elapsed_time < kOutdatedReportTimeout) return std::nullopt;

@@ -32,7 +32,7 @@ def open_fixture(create_cluster, tmp_path):
         expected = extract_fixture(f"{name}.tar.xz", tmp_path)
         cluster = create_cluster(program, start=False, member_count=member_count)
         replace_cluster_id(cluster, expected["cluster_id"])
-        cluster.admin_token = expected.get("admin_token")
+        cluster.admin_token = expected.get("admin_token", cluster.admin_token)
         return cluster, expected
 
     return create_stopped_cluster
@@ -164,22 +164,22 @@ def test_members_that_stopped_at_different_indexes_are_upgraded(open_fixture, tm
 def test_members_with_a_retired_module_refuse_commands_until_all_of_them_have_converted(open_fixture, tmp_path):
     cluster, expected = open_fixture("five-members-module-v4", 5)
     copy_members(cluster, tmp_path)
-    for member in cluster.members[1:]:
-        member.start()
-    leader = cluster.wait_for_leader()
-    error = leader.send_command({"type": "blocklist.add", "address": "192.0.2.1"}).json["error"]
+    # A member that offers another module blocks the finalization.
+    cluster.members[0].program = "clustermapd-next"
+    leader = cluster.start()
+    error = leader.send_command({"type": "blocklist.add", "address": "198.51.100.1"}).json["error"]
     assert (error["code"], error["retryable"]) == ("unsupported_module", True)
     assert "release 0.4 or earlier" in error["message"]
     wait_until(lambda: "release 0.4 or earlier" in str(leader.get_status()["health"]), "the warning")
 
-    cluster.start()
+    replace_program(cluster.members[0], "clustermapd")
     for member in cluster.members:
         wait_for_conversion(member)
         check_records(list_all_records(member), expected["newest"]["records"])
         for request_id, answer in expected["answers"].items():
             assert answer.items() <= member.get(f"/v1/commands/{request_id}").json.items()
         assert all(agent["needs_session_proofs"] for agent in list_items(member, "/v1/agents"))
-    cluster.apply_command({"type": "blocklist.add", "address": "192.0.2.1"})
+    cluster.apply_command({"type": "blocklist.add", "address": "198.51.100.1"})
     check_equal_results(cluster)
 
 
