@@ -42,13 +42,13 @@ class DaemonGroup(ClientGroup):
         self._outdated_subscribers = {}
         self._operator_threads = self.enter_context(ThreadGroup())
 
-    def start_clients(self, has_maintenances):
+    def start_clients(self):
         self._start_outdated_subscribers()
         fleet = Fleet(self.context)
         fleet.start_reporters(self._background_threads)
         fleet.fail_rack()
         fleet.start_peering(self._operator_threads)
-        fleet.start_maintenances(self._operator_threads, has_maintenances)
+        fleet.start_maintenances(self._operator_threads)
         self._background_threads.start_loop(fleet.request_barrier, 0.3)
 
     def record_final_state(self):

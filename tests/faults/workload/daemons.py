@@ -102,14 +102,14 @@ class Fleet:
         target = f"/v1/daemons/{daemon_ids[0]}"
         wait_until(lambda: self._context.read_current(target)["item"].get("alive_through_epoch"), "a confirmation")
 
-    def start_maintenances(self, threads, has_maintenances):
-        """Returns once one has been applied, if the active module `has_maintenances`."""
+    def start_maintenances(self, threads):
+        """Returns once one has been applied."""
         daemon_ids = REPORTER_IDS[3:6]
         pool = GuardedPool(self._context, {daemon_id: self._daemons[daemon_id] for daemon_id in daemon_ids})
         threads.start_loop(pool.send_report, 0.25)
         for daemon_id in daemon_ids:
             threads.start_loop(functools.partial(pool.run_maintenance, f"fault-test-{daemon_id}"))
-        wait_until(lambda: pool.maintenance_count or not has_maintenances, "the first maintenance")
+        wait_until(lambda: pool.maintenance_count, "the first maintenance")
 
     def request_barrier(self):
         """Stalls one daemon, so that a barrier that does not wait for it returns too early."""

@@ -91,8 +91,8 @@ class Workload(ClientGroup):
         for member_id in self.context.member_ids:
             self._record_member_state(member_id)
 
-    def _start_scenario_clients(self, has_maintenances=True):
-        self._daemons.start_clients(has_maintenances)
+    def _start_scenario_clients(self):
+        self._daemons.start_clients()
         self._scenario_threads.start_loop(FencedSubscribers(self.context).fence_subscriber, 0.3)
 
     def _stop_writers(self):

@@ -88,7 +88,7 @@ TEST_F(InvokerTest, EachBugIsOneFaultKindAndLeavesNoWrite) {
       {"put_from 0xfffffff0 32", "out_of_bounds"},
       {"delete_from 0x100000 1", "out_of_bounds"},
       {"write_output 0 0xfffff 2", "out_of_bounds"},
-      {"write_output 8 16 1", "invalid_host_call"},
+      {"write_output 9 16 1", "invalid_host_call"},
       {"enter_stage 5", "invalid_host_call"},
       {"raise_fault 99", "invalid_host_call"},
       {"delete_from 16 0", "invalid_host_call"},
