@@ -36,3 +36,15 @@ seeded test, and seven known losses. A backup alone revived a revoked admin toke
 The old code measured the time since an input by its files' change time, which a copy resets. With a generation that was ahead of the
 clock, a stale input then gave the epoch after its own. The time of the last command now counts, and a counter that leads the clock gets a
 margin of one minute.
+
+A test on real programs then found that `--min-epoch N` with a subscriber at exactly N left that subscriber stale. The first epoch was N + 1, and a relay takes its
+parent's hash, which is the source's, for that of epoch N. The first epoch now leaves a gap of one number. The simulation had missed it, because it has no relay.
+
+## The simulation
+
+10,000 chains take 12 s on one core, and have 40,458 offline restores, of which 15,735 finish as complete. It finds 12 planted bugs. It does not find the
+removal of the margin above, which a unit test covers. Its first check of repeated epochs never fired, because a generation uses only a few numbers; it now counts
+every epoch below an earlier generation's last.
+
+Writing its check showed an assumption of the safety argument. A barrier is confirmed by the daemons that are up at that time, and a restore asks those that are up in its
+source. If the two sets are disjoint, a complete restore can lack the fence. No chain drew that case.

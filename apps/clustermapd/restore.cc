@@ -151,6 +151,12 @@ void restore_cluster(RestoreOptions options) {
   const NodeConfig config = load_node_config(options.config_file);
   switch_to_owner(config.file.parent_path(), RootAccess::kKeep);
   lock_node(config);
+  if (options.admin_token_file.empty()) options.admin_token_file = config.file.parent_path() / "admin.token";
+  const bool prints_token = options.admin_token_file == "-";
+  if (const auto status = fs::symlink_status(options.admin_token_file);
+      !prints_token && fs::exists(status) && !fs::is_regular_file(status))
+    throw std::runtime_error(fmt::format("--admin-token-file {} is no regular file; pass - to print the token",
+                                         options.admin_token_file.string()));
   replica::MemberRestore member_restore(config);
   InputReader reader(config, member_restore);
   read_inputs(config, options, reader);
@@ -176,8 +182,6 @@ void restore_cluster(RestoreOptions options) {
 
   // The member's files change from here on, so the operator must get the result and its warnings.
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
-  if (options.admin_token_file.empty()) options.admin_token_file = config.file.parent_path() / "admin.token";
-  const bool prints_token = options.admin_token_file == "-";
   // The file is written first, so that no generation starts without it, and replaces the previous one last.
   const fs::path new_token_file = options.admin_token_file.string() + ".new";
   if (!prints_token) os::write_file(new_token_file, admin_token + "\n");

@@ -26,7 +26,8 @@ Counters compute_first_counters(std::span<const CounterObservation> observations
   for (const auto& [counters, time_ms, min_elapsed_ms, is_source] : observations) {
     // This exceeds the clock only for counters that were ahead of it, and by no more than they were.
     const uint64_t elapsed_ms = std::max<int64_t>(now_ms - time_ms, min_elapsed_ms);
-    epoch = std::max<uint64_t>(epoch, counters.epoch + elapsed_ms * kMaxEpochsPerMs);
+    // The epoch before the first has the source's hash, as its parent, so no subscriber may hold that number either.
+    epoch = std::max<uint64_t>(epoch, counters.epoch + 1 + elapsed_ms * kMaxEpochsPerMs);
     command_index = std::max<uint64_t>(command_index, counters.command_index + elapsed_ms * kMaxCommandsPerMs);
     // While the clock bounds the source's pool ids, a margin would put them ahead of a restore from an older source.
     if (is_source && counters.pool_id <= compute_clock_pool_id(time_ms)) continue;

@@ -45,7 +45,7 @@ std::optional<MinimumCounters> find_minimum_counters(const Generation& generatio
     highest.generation_number = std::max(highest.generation_number, get_generation_number(answer));
     highest.pool_id = std::max(highest.pool_id, answer.position().highest_pool_id());
   }
-  const bool is_reached = highest.epoch >= first_epoch || highest.generation_number >= generation.number ||
+  const bool is_reached = highest.epoch + 1 >= first_epoch || highest.generation_number >= generation.number ||
                           highest.pool_id > skipped_pool_id;
   return is_reached ? std::optional(highest) : std::nullopt;
 }

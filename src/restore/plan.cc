@@ -18,11 +18,11 @@ constexpr int64_t kMaxClockLagMs = 60'000;
 constexpr int64_t kMaxRestoreLeadMs = 1000;
 constexpr std::string_view kOmissionReason = "omitted by a restore";
 
-// Calls `visitor` with the key and the contents of each well-formed record under `prefix`. `records` is a copy, so
-// `visitor` may change the original.
+// Calls `visitor` with the key and the contents of each well-formed record under `prefix`. It scans a copy, so
+// `visitor` may change `records`.
 template <typename Table>
-void visit_records(const RecordSet records, std::string_view prefix, const auto& visitor) {
-  records.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
+void visit_records(const RecordSet& records, std::string_view prefix, const auto& visitor) {
+  RecordSet(records).scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
     if (const Table* record = map::decode_record<Table>(value)) visitor(key, *record);
     return true;
   });

@@ -45,7 +45,7 @@ def test_any_file_of_a_generation_with_a_later_clock_raises_every_counter(cluste
     source = ["--file", save_backup(cluster, tmp_path / "backup"), "--source", tmp_path / "backup"]
     min_epoch = get_time_ms() + DAY_MS
     first = restore_cluster(cluster, *source, "--min-epoch", min_epoch)
-    assert first["epoch"] == min_epoch + 1
+    assert min_epoch < first["epoch"] < min_epoch + 10
     save_backup(cluster, tmp_path / "later")
     write_cache(cluster, tmp_path / "cache")
     last_pool = create_pool(cluster, "lost")

@@ -72,7 +72,7 @@ def test_restore_that_cannot_write_the_token_file_changes_nothing(create_cluster
     create_daemons(cluster, [1])
     member.terminate()
     command = [BINARY_DIRECTORY / "clustermapd", "backup", "restore", "--config", member.config_file]
-    command += ["--admin-token-file", tmp_path / "absent/token"]
-    process = subprocess.run(command, capture_output=True, text=True)
-    assert process.returncode == 1 and "absent/token" in process.stderr
+    for path in (tmp_path / "absent/token", tmp_path):
+        process = subprocess.run([*command, "--admin-token-file", path], capture_output=True, text=True)
+        assert process.returncode == 1 and str(path) in process.stderr
     assert list_daemon_ids(cluster.start()) == [1]

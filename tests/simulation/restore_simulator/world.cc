@@ -99,7 +99,7 @@ void World::commit_change(const Change& change) {
       ++state.log_index;
     }
     seal_state(state);
-    if (!is_restoring(state.records)) record_number(fmt::format("epoch {}", uint64_t{state.epoch}));
+    if (!is_restoring(state.records)) record_epoch(state.epoch);
   }
   log_.push_back({state, ballot_});
   for (auto& [id, daemon] : daemons) {
@@ -107,10 +107,19 @@ void World::commit_change(const Change& change) {
   }
 }
 
-void World::record_number(const std::string& description) {
+// A generation uses few epochs here, so one below those of an earlier generation counts as a repetition too.
+void World::record_epoch(EpochNumber epoch) {
+  const std::string generation = encode_generation(read_generation(get_state().records));
+  for (const auto& [other_generation, last_epoch] : last_epochs_) {
+    if (epoch <= last_epoch) on_repeated_number(fmt::format("epoch {}", uint64_t{epoch}), other_generation);
+  }
+  last_epochs_[generation] = epoch;
+}
+
+void World::record_pool_id(PoolId pool_id) {
   const auto [entry, is_new] =
-      number_generations_.try_emplace(description, encode_generation(read_generation(get_state().records)));
-  if (!is_new) on_repeated_number(description, entry->second);
+      pool_generations_.try_emplace(pool_id, encode_generation(read_generation(get_state().records)));
+  if (!is_new) on_repeated_number(fmt::format("pool id {}", pool_id), entry->second);
 }
 
 bool World::try_feed_daemon(Daemon& daemon) const {
@@ -254,7 +263,7 @@ void World::change_topology() {
       pool.name = "pool";
       records.put_record(map::make_pool_key(pool.id), map::encode_record(pool));
       records.put_record(module::kTotalsKey, map::encode_record(totals));
-      record_number(fmt::format("pool id {}", pool.id));
+      record_pool_id(pool.id);
     });
   }
 }

@@ -87,7 +87,8 @@ class World {
 
   State derive_state(const State& previous, const Change& change);
   void commit_change(const Change& change);
-  void record_number(const std::string& description);
+  void record_epoch(EpochNumber epoch);
+  void record_pool_id(PoolId pool_id);
   // The store knows that `chosen_count` entries are chosen, and has accepted `accepted_count`.
   Input make_store(size_t chosen_count, size_t accepted_count) const;
   void write_directory(MemberDirectory& directory, size_t chosen_count, size_t accepted_count) const;
@@ -102,7 +103,8 @@ class World {
   std::mt19937_64 random_;
   std::vector<Entry> log_;
   uint64_t ballot_ = 1;
-  std::map<std::string, std::string> number_generations_;
+  std::map<std::string, EpochNumber> last_epochs_;  // By generation.
+  std::map<PoolId, std::string> pool_generations_;
 };
 
 }  // namespace clustermap::restore_simulation
