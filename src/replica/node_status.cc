@@ -157,8 +157,7 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
             ? recovery_remedy
             : fmt::format("make sure that {} members are running and connected; if that many will never return, stop "
                           "the remaining member with the highest epoch and run `clustermapd backup restore --members "
-                          "IDS` there, "
-                          "as in docs/runbooks/no-quorum.md",
+                          "IDS` there",
                           context_.get_majority_size()));
   }
   if (status.suspect()) {
