@@ -154,6 +154,10 @@ void check_rollback(Cluster& cluster, Client& client) {
     check_invariant(scheduler.run_until(is_voting, kProgressTimeout), "liveness: the listening does not end");
   }
   for (Machine* machine : restarted) send_report(*machine, report);
+  const auto has_quorum = [](const Machine* machine) { return machine->get_node()->has_quorum(); };
+  check_invariant(
+      !scheduler.run_until([&] { return std::ranges::any_of(restarted, has_quorum); }, scheduler.draw_duration(2s)),
+      "rollback: a member reports a quorum before it has judged the claim");
   check_no_service(client, restarted, 15s, "rollback");
   const bool has_voted = std::ranges::any_of(
       restarted, [&](const Machine* machine) { return machine->get_node()->get_core().get_ballot() > last_ballot; });
