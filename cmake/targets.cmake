@@ -1,7 +1,9 @@
 # Defines the static library clustermap_NAME from every .cc file below the current directory.
+# It may link and include only the libraries that it uses, directly or through those.
 # USES lists other clustermap libraries by directory name, LINKS lists external targets, SOURCES lists generated files.
+# INCLUDES lists further libraries whose headers it reads for their constants, without linking them.
 function(add_clustermap_library name)
-  cmake_parse_arguments(ARG "" "" "USES;LINKS;SOURCES" ${ARGN})
+  cmake_parse_arguments(ARG "" "" "USES;INCLUDES;LINKS;SOURCES" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_library(clustermap_${name} STATIC ${sources} ${ARG_SOURCES})
   target_include_directories(clustermap_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
@@ -17,7 +19,21 @@ function(add_clustermap_library name)
     get_target_property(inherited_uses clustermap_${dependency} TRANSITIVE_USES)
     list(APPEND transitive_uses ${inherited_uses})
   endforeach()
+  list(REMOVE_DUPLICATES transitive_uses)
   set_target_properties(clustermap_${name} PROPERTIES TRANSITIVE_USES "${transitive_uses}")
+
+  file(GLOB_RECURSE headers CONFIGURE_DEPENDS *.h)
+  list(APPEND transitive_uses ${ARG_INCLUDES})
+  list(JOIN transitive_uses "," allowed_names)
+  add_custom_command(
+    OUTPUT includes.checked
+    COMMAND ${CMAKE_COMMAND} -D DIRECTORY=${CMAKE_CURRENT_SOURCE_DIR} -D ALLOWED=${name},${allowed_names}
+            -P ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake
+    COMMAND ${CMAKE_COMMAND} -E touch includes.checked
+    DEPENDS ${sources} ${headers}
+    VERBATIM)
+  target_sources(clustermap_${name} PRIVATE includes.checked)
+
   list(FILTER transitive_uses INCLUDE REGEX "^(map|module|sandbox)$")
   if(name MATCHES "^(paxos|store|replica)$" AND transitive_uses)
     message(FATAL_ERROR "${name} must not use ${transitive_uses}: quorum may not depend on map code")

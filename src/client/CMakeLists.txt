@@ -8,7 +8,7 @@ add_custom_command(
   DEPENDS ${hashed_sources}
   VERBATIM)
 
-add_clustermap_library(client USES feed config LINKS absl::inlined_vector SOURCES ${source_hash_file})
+add_clustermap_library(client USES feed config INCLUDES module LINKS absl::inlined_vector SOURCES ${source_hash_file})
 
 # libclustermap.so exports only the interface in include/clustermap/.
 add_library(clustermap_shared SHARED $<TARGET_OBJECTS:clustermap_client>)

@@ -1,1 +1,1 @@
-add_clustermap_library(restore USES map protocol)
+add_clustermap_library(restore USES map protocol INCLUDES module)
