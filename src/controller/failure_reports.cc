@@ -48,6 +48,7 @@ class FailureReports::Evaluation {
     for (Daemon* target : targets_) {
       if (has_failed_without_proof(*target)) fail_daemon(*target);
     }
+    count_complete_proofs();
     mark_accusations();
     // Each failure is decided before any takes effect, so the order of the targets does not matter.
     std::vector<Daemon*> failed_targets;
@@ -77,12 +78,14 @@ class FailureReports::Evaluation {
     std::string_view rack;
     bool is_outranked = false;
     bool is_settled_minority = false;
+    bool is_target = false;
     bool has_failed = false;
     // The reports against it, apart from those of daemons that are down or outranked.
     absl::InlinedVector<Accusation, 4> accusations;
-    std::vector<Accusation> void_accusations;  // Of the daemons that are down.
-    size_t reporting_host_count = 0;
-    NameSet reported_racks;  // Those that it has reported for kReciprocalDelay.
+    std::vector<Accusation> void_accusations;            // Of the daemons that are down.
+    mutable std::optional<size_t> reporting_host_count;  // A cache.
+    map::WitnessMask witness_mask = 0;                   // This and the next are set only for a target.
+    NameSet reported_racks;                              // Those that it has reported for kReciprocalDelay.
     // These two concern the reports that count, between daemons that have not failed.
     std::optional<ServiceTime> first_accused_send_time;
     std::optional<ServiceTime> last_accusing_send_time;
@@ -112,14 +115,27 @@ class FailureReports::Evaluation {
 
   bool is_silent(const Daemon& daemon) const { return reports_.silent_ids_.contains(daemon.id); }
 
-  // Counts the hosts of the reporters that `is_selected` accepts. With only two hosts, the target's own does not count.
-  size_t count_hosts(const Daemon& target, const auto& is_selected) const {
-    NameSet hosts;
+  // Whether the reporters that `is_selected` accepts are on two hosts, or on the other host if there are only two.
+  bool has_enough_hosts(const Daemon& target, const auto& is_selected) const {
+    std::optional<std::string_view> first_host;
+    if (required_host_count_ == 1) first_host = target.host;
     for (const Accusation& accusation : target.accusations) {
-      const std::string_view host = accusation.reporter->host;
-      if ((required_host_count_ > 1 || host != target.host) && is_selected(accusation)) hosts.insert(host);
+      if (!is_selected(accusation)) continue;
+      if (first_host && accusation.reporter->host != *first_host) return true;
+      first_host = accusation.reporter->host;
     }
-    return hosts.size();
+    return false;
+  }
+
+  bool has_enough_hosts(const Daemon& target) const {
+    return has_enough_hosts(target, [](const Accusation&) { return true; });
+  }
+
+  static size_t count_reporting_hosts(const Daemon& target) {
+    if (target.reporting_host_count) return *target.reporting_host_count;
+    NameSet hosts;
+    for (const Accusation& accusation : target.accusations) hosts.insert(accusation.reporter->host);
+    return target.reporting_host_count.emplace(hosts.size());
   }
 
   void load_reports() {
@@ -132,8 +148,11 @@ class FailureReports::Evaluation {
       return item.second.reports.empty() || !target.is_up() ||
              target.record->up_from_epoch() != item.second.up_from_epoch;
     });
+    for (const auto& [id, stored] : reports_.targets_) targets_.emplace_back(&get_daemon(id))->is_target = true;
     for (auto& [id, stored] : reports_.targets_) {
-      Daemon& target = *targets_.emplace_back(&get_daemon(id));
+      Daemon& target = get_daemon(id);
+      target.witness_mask = witnesses_.get_mask(*target.record);
+      target.accusations.reserve(stored.reports.size());
       report_count_ += stored.reports.size();
       for (auto& [reporter_id, report] : stored.reports) {
         Daemon& reporter = get_daemon(reporter_id);
@@ -142,10 +161,10 @@ class FailureReports::Evaluation {
           target.void_accusations.push_back({&reporter, &report});
           continue;
         }
-        if (now_ >= report.first_time + kReciprocalDelay) reporter.reported_racks.insert(target.rack);
+        if (reporter.is_target && now_ >= report.first_time + kReciprocalDelay)
+          reporter.reported_racks.insert(target.rack);
         if (!reporter.is_outranked) target.accusations.push_back({&reporter, &report});
       }
-      target.reporting_host_count = count_hosts(target, [](const Accusation&) { return true; });
     }
   }
 
@@ -171,14 +190,13 @@ class FailureReports::Evaluation {
     if (!has_one_source || rack == target.rack || target.reported_racks.contains(rack)) return;
     request_verification(target);
     target.accusations.clear();
-    target.reporting_host_count = 0;
   }
 
   bool has_failed_without_proof(const Daemon& target) const {
     if (is_silent(target) &&
         std::ranges::any_of(target.accusations, [](auto& item) { return item.report->proof_mask; }))
       return true;
-    if (target.reporting_host_count < required_host_count_) return false;
+    if (!has_enough_hosts(target)) return false;
     if (is_silent(target)) return true;
     // With fewer than three racks, the hosts vote instead.
     const Census& census = reports_.census_;
@@ -187,8 +205,8 @@ class FailureReports::Evaluation {
     const auto list_domains = [&](ServiceTime min_age) {
       NameSet domains;
       for (const auto& [reporter, report] : target.accusations) {
-        if (reporter->host != target.host && now_ >= report->first_time + min_age &&
-            is_vote(*reporter, *report, target))
+        if (is_vote(*reporter, *report, target) && reporter->host != target.host &&
+            now_ >= report->first_time + min_age)
           domains.insert(counts_racks ? reporter->rack : reporter->host);
       }
       return domains;
@@ -206,9 +224,12 @@ class FailureReports::Evaluation {
   // Whether a report counts toward a majority of the racks. A daemon that probes the witnesses soon sends a proof or
   // loses its majority, so its report is a vote only if it has done neither, as when the target answers heartbeats.
   bool is_vote(const Daemon& reporter, const Report& report, const Daemon& target) const {
-    if (reporter.reporting_host_count > target.reporting_host_count) return false;
-    return !report.has_witness_status || (report.proof_mask == 0 && !sides_.lacks_majority(reporter.id) &&
-                                          report.last_time >= report.first_time + kReciprocalDelay);
+    if (report.has_witness_status && (report.proof_mask != 0 || sides_.lacks_majority(reporter.id) ||
+                                      report.last_time < report.first_time + kReciprocalDelay)) {
+      return false;
+    }
+    // A reporter that more hosts report than its target is the likelier one to be cut off.
+    return count_reporting_hosts(reporter) <= count_reporting_hosts(target);
   }
 
   // Where no side has a majority, nobody has a proof. The reports between daemons that no side outranks take its place.
@@ -224,12 +245,11 @@ class FailureReports::Evaluation {
 
   void mark_accusations() {
     for (auto& [id, daemon] : daemons_) daemon.first_accused_send_time = daemon.last_accusing_send_time = std::nullopt;
-    complete_proof_racks_.clear();
+
     for (Daemon* target : targets_) {
       for (const Accusation& accusation : target->accusations) {
         const auto& [reporter, report] = accusation;
-        if (reporter->rack != target->rack && has_complete_proof(*report, *target))
-          complete_proof_racks_[target->rack].insert(reporter->rack);
+
         if (!is_counted(accusation, *target)) continue;
         const ServiceTime send_time = report->proof_mask != 0 ? report->proof_send_time : report->first_time;
         target->first_accused_send_time = std::min(send_time, target->first_accused_send_time.value_or(send_time));
@@ -239,13 +259,22 @@ class FailureReports::Evaluation {
     }
   }
 
+  void count_complete_proofs() {
+    for (const Daemon* target : targets_) {
+      NameSet& racks = complete_proof_racks_[target->rack];
+      for (const auto& [reporter, report] : target->accusations) {
+        if (racks.size() >= kImmediateRackCount) break;
+        if (has_complete_proof(*report, *target) && reporter->rack != target->rack) racks.insert(reporter->rack);
+      }
+    }
+  }
+
   // The reporter reaches every witness that is up, apart from the target's own. So the target is not part of a larger
   // side, such as a site, whose opposing reports may still come.
   bool has_complete_proof(const Report& report, const Daemon& target) {
     if (report.proof_mask == 0) return false;
     if (!up_witness_mask_) up_witness_mask_ = find_up_witnesses();
-    const map::WitnessMask missing_mask = *up_witness_mask_ & ~report.proof_mask;
-    return missing_mask == 0 || (missing_mask & ~witnesses_.get_mask(*target.record)) == 0;
+    return (*up_witness_mask_ & ~report.proof_mask & ~target.witness_mask) == 0;
   }
 
   map::WitnessMask find_up_witnesses() {
@@ -268,26 +297,31 @@ class FailureReports::Evaluation {
       return is_unopposed(accusation) && has_complete_proof(*accusation.report, target);
     };
     // The racks are counted for the target's rack, so a failed rack goes down whichever racks report each daemon.
-    const auto racks = complete_proof_racks_.find(target.rack);
-    if (racks != complete_proof_racks_.end() && racks->second.size() >= kImmediateRackCount &&
-        count_hosts(target, is_complete) >= required_host_count_) {
+    if (complete_proof_racks_[target.rack].size() >= kImmediateRackCount && has_enough_hosts(target, is_complete))
       return true;
+    return has_enough_hosts(target, [&](const Accusation& accusation) {
+      return get_counted_duration(*accusation.report) >= kOppositionDelay && is_unopposed(accusation);
+    });
+  }
+
+  // Returns OpposedDaemon::win_count by host.
+  absl::flat_hash_map<std::string_view, size_t> count_wins() const {
+    absl::flat_hash_map<std::string_view, size_t> win_counts;
+    for (const Daemon* target : targets_) {
+      win_counts[target->host] += target->void_accusations.size();
+      if (!target->has_failed) continue;
+      for (const auto& [reporter, report] : target->accusations) ++win_counts[reporter->host];
     }
-    return count_hosts(target, [&](const Accusation& accusation) {
-             return is_unopposed(accusation) && get_counted_duration(*accusation.report) >= kOppositionDelay;
-           }) >= required_host_count_;
+    return win_counts;
   }
 
   void resolve_opposed_reports() {
+    const auto is_accusing = [](const Daemon* target) { return target->last_accusing_send_time.has_value(); };
+    if (std::ranges::none_of(targets_, is_accusing)) return;
     mark_accusations();
     std::map<DaemonId, OpposedDaemon> opposed_daemons;
     absl::flat_hash_map<DaemonId, ServiceTime> opposed_durations;
-    absl::flat_hash_map<std::string_view, size_t> win_counts;  // By host.
-    for (const Daemon* target : targets_) {
-      win_counts[target->host] += target->void_accusations.size();
-      for (const auto& [reporter, report] : target->accusations)
-        win_counts[reporter->host] += target->has_failed ? 1 : 0;
-    }
+    absl::flat_hash_map<std::string_view, size_t> win_counts = count_wins();
     const auto add_opponent = [&](const Daemon& daemon, const Daemon& opponent, const Report& report) {
       OpposedDaemon& opposed = opposed_daemons[daemon.id];
       opposed.opponent_ids.push_back(opponent.id);
@@ -299,12 +333,12 @@ class FailureReports::Evaluation {
     };
     for (const Daemon* target : targets_) {
       const auto is_target_counted = [&](const Accusation& accusation) { return is_counted(accusation, *target); };
-      const bool has_enough_hosts = count_hosts(*target, is_target_counted) >= required_host_count_;
+      const bool has_two_hosts = has_enough_hosts(*target, is_target_counted);
       for (const Accusation& accusation : target->accusations) {
-        const bool is_target_accusing = target->last_accusing_send_time.has_value();
+        const bool is_target_accusing = is_accusing(target);
         const bool is_reporter_accused = accusation.reporter->first_accused_send_time.has_value();
         const bool is_opposed =
-            has_enough_hosts ? is_target_accusing || is_reporter_accused : is_target_accusing && is_reporter_accused;
+            has_two_hosts ? is_target_accusing || is_reporter_accused : is_target_accusing && is_reporter_accused;
         if (!is_opposed || !is_target_counted(accusation)) continue;
         add_opponent(*target, *accusation.reporter, *accusation.report);
         add_opponent(*accusation.reporter, *target, *accusation.report);
@@ -363,8 +397,8 @@ class FailureReports::Evaluation {
       }
       is_conclusive = false;
       request_verification(*target);
-      verdict_.unconfirmed_count += target->reporting_host_count >= required_host_count_ &&
-                                    !opposed_ids_.contains(target->id) && now_ >= first_time + kUnconfirmedWarningDelay;
+      verdict_.unconfirmed_count += has_enough_hosts(*target) && !opposed_ids_.contains(target->id) &&
+                                    now_ >= first_time + kUnconfirmedWarningDelay;
     }
     verdict_.evidence.is_conclusive = is_conclusive;
     verdict_.unverified_ids.assign(unverified_ids_.begin(), unverified_ids_.end());

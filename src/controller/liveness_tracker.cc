@@ -37,7 +37,7 @@ constexpr ServiceTime kBeaconRequestInterval{500};
 constexpr int kMaxFlapDelayFactor = 32;
 // The reports of a rack that is cut off may start this much later than those against it.
 constexpr ServiceTime kRackReportDelay{10'000};
-constexpr size_t kMaxNamedDaemonCount = 10;
+constexpr ptrdiff_t kMaxNamedDaemonCount = 10;
 
 bool is_shutdown_of_boot(const pb::DaemonNotice& notice, const fb::Daemon& sender) {
   const EpochNumber ended_boot_epoch = notice.shutdown_up_from_epoch();
@@ -166,13 +166,12 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
   reports_.count_daemons(up_daemons);
   witness_changes_ = witness_selector_.list_changes(records_, up_daemons, reports_.is_busy(), now);
   check_beacons(up_daemons, now);
-  if (timers_.size() > up_daemons.size() + down_daemons.size()) {
-    std::erase_if(timers_, [this](const auto& item) {
-      const bool is_removed = find_daemon(item.first) == nullptr;
-      if (is_removed) reports_.reset_daemon(item.first);
-      return is_removed;
-    });
-  }
+  if (timers_.size() <= up_daemons.size() + down_daemons.size()) return;
+  std::erase_if(timers_, [this](const auto& item) {
+    const bool is_removed = find_daemon(item.first) == nullptr;
+    if (is_removed) reports_.reset_daemon(item.first);
+    return is_removed;
+  });
 }
 
 void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now) {
@@ -366,11 +365,11 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
               "are down by a fixed rule, because the data network is split and the witnesses favor neither side",
               "repair the data network; `clustermapctl daemon list --down` shows the side that has lost");
   const std::set<DaemonId>& proofless_ids = reports_.get_proofless_ids();
-  const size_t named_count = std::min(proofless_ids.size(), kMaxNamedDaemonCount);
+  const ptrdiff_t named_count = std::min(std::ssize(proofless_ids), kMaxNamedDaemonCount);
   add_warning(proofless_ids.size(), "reports_without_proof",
               fmt::format("send failure reports without a proof, which count later or not at all: {}{}",
                           fmt::join(proofless_ids.begin(), std::next(proofless_ids.begin(), named_count), ", "),
-                          named_count < proofless_ids.size() ? ", ..." : ""),
+                          named_count < std::ssize(proofless_ids) ? ", ..." : ""),
               "make them send heartbeats to list_witness_daemons(), and pass each outcome to finish_heartbeat()");
   add_warning(overdue_out_count_, "mark_out_blocked",
               "are down but stay in, because of the flag noout, because their whole rack is down or because too few "

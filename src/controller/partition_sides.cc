@@ -42,6 +42,7 @@ void PartitionSides::drop_expired_masks(ServiceTime now) {
 
 std::vector<DaemonId> PartitionSides::list_minority_ids() const {
   std::vector<DaemonId> ids;
+  ids.reserve(minority_daemons_.size());
   for (const auto& [id, daemon] : minority_daemons_) ids.push_back(id);
   return ids;
 }

@@ -62,11 +62,13 @@ std::vector<std::string> select_scopes(const Domains& domains, std::string_view 
 std::vector<DaemonId> list_interleaved_ids(const Domain& domain) {
   absl::flat_hash_map<std::string_view, size_t> host_counts;
   std::vector<std::pair<size_t, DaemonId>> ranked_ids;
+  ranked_ids.reserve(domain.up_daemons.size());
   for (const fb::Daemon* daemon : domain.up_daemons)
     ranked_ids.emplace_back(host_counts[to_view(daemon->host())]++, daemon->id());
   std::ranges::sort(ranked_ids);
   ranked_ids.resize(std::min(ranked_ids.size(), map::kMaxDaemonsPerWitness));
   std::vector<DaemonId> ids;
+  ids.reserve(ranked_ids.size());
   for (const auto& [rank, id] : ranked_ids) ids.push_back(id);
   return ids;
 }

@@ -31,7 +31,8 @@ const fb::Daemon* find_candidate(const RecordReader& records, const map::Witness
 
 // Fibonacci hashing spreads consecutive ids, and also ids with a common stride.
 size_t get_default_position(DaemonId own_id, size_t daemon_count) {
-  return uint64_t{own_id * 2'654'435'769U} * daemon_count >> 32;
+  const uint32_t hash = own_id * 2'654'435'769U;
+  return hash * daemon_count >> 32;
 }
 
 std::vector<DaemonId> list_panel(const RecordReader& records, const map::WitnessSet& set, size_t index,

@@ -127,7 +127,7 @@ void SimulatedFleet::run_daemon(DaemonId id) {
     finish_heartbeat(id, peer_id, send_time, false);
   std::vector<DaemonId> probed_ids;
   if (daemon.probes_witnesses) probed_ids = process.notices.get_heartbeats().list_witness_daemons(records);
-  const size_t witness_count = probed_ids.size();
+  const ptrdiff_t witness_count = std::ssize(probed_ids);
   for (const DaemonId peer_id : daemon.peer_ids) {
     if (daemons[peer_id].record.up &&
         !std::binary_search(probed_ids.begin(), probed_ids.begin() + witness_count, peer_id))
