@@ -12,6 +12,8 @@
 namespace clustermap::feed {
 namespace {
 
+// A silent relay is listed as stale until then, so that a short pause does not hide its release from a finalization.
+constexpr std::chrono::seconds kRelayStatusLifetime{5};
 constexpr size_t kMaxAgentErrorBytes = 512;
 
 }  // namespace
@@ -58,11 +60,15 @@ pb::FleetStatus Publisher::collect_fleet_status() const {
     relay.set_has_reload_error(context_.host.has_reload_error());
     merge_relay_status(relays, relay);
   }
-  for (const Downstream* child : list_responsive_downstreams(map::kRelayPrefix)) {
-    if (!child->subtree) continue;
+  const TimePoint now = context_.host.get_time();
+  for (const Downstream* child : index_.find_by_key_prefix(map::kRelayPrefix)) {
+    if (!child->subtree || child->is_standby() || now - child->request_time >= kRelayStatusLifetime) continue;
     agent_hash_sum += child->subtree->status.agent_hash_sum();
     merge_unattached_subscribers(status, child->subtree->status);
-    for (const pb::FleetStatus::Relay& relay : child->subtree->status.relays()) merge_relay_status(relays, relay);
+    for (pb::FleetStatus::Relay relay : child->subtree->status.relays()) {
+      relay.set_stale(relay.stale() || child->is_silent(now));
+      merge_relay_status(relays, relay);
+    }
   }
   *status.mutable_delivery() = delivery_reporter_.collect_status();
   status.set_agent_hash_sum(agent_hash_sum);
