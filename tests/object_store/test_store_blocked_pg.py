@@ -8,7 +8,7 @@ import pytest
 from harness import wait_until
 from harness.agents import create_key_file
 from object_store.store import POOL_NAME, SETTINGS, Store
-from object_store.test_store_fencing import (
+from object_store.fencing_support import (
     NAME,
     cut_off_from_map,
     get_acting_daemons,

@@ -10,7 +10,7 @@ from harness import wait_until
 from harness.agents import create_key_file
 from harness.known_issues import check_promise
 from object_store.store import SETTINGS, Store
-from object_store.test_store_fencing import (
+from object_store.fencing_support import (
     NAME,
     cut_off_from_map,
     get_acting_daemons,

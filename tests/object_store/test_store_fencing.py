@@ -5,9 +5,15 @@ import contextlib
 import pytest
 
 from harness import wait_until
+from object_store.fencing_support import (
+    NAME,
+    cut_off_from_map,
+    get_acting_daemons,
+    mark_daemons,
+    request_barrier,
+    write_until_acknowledged,
+)
 from object_store.store import POOL_NAME, SETTINGS, Client, Store
-
-NAME = "object0"
 
 
 @pytest.fixture(scope="module")
@@ -24,31 +30,6 @@ def store(shared_store):
     shared_store.wait_until_clean()
     shared_store.client.read_object(NAME)
     shared_store.check_history()
-
-
-def get_acting_daemons(store):
-    return [store.daemons[daemon_id] for daemon_id in store.get_placement(NAME)["acting"]]
-
-
-def mark_daemons(store, command_type, daemons):
-    return store.apply_command("batch", commands=[{"type": command_type, "id": d.id, "force": True} for d in daemons])
-
-
-def request_barrier(store, epoch, timeout_ms):
-    return store.cluster.members[0].get(f"/v1/barrier?epoch={epoch}&timeout_ms={timeout_ms}").json
-
-
-@contextlib.contextmanager
-def cut_off_from_map(daemons):
-    """The first is cut off last, because a primary that lacks the epoch of a replica would stop serving."""
-    with contextlib.ExitStack() as stack:
-        for daemon in reversed(daemons):
-            stack.enter_context(daemon.map_route.cut_off())
-        yield
-
-
-def write_until_acknowledged(primary, instance_id):
-    wait_until(lambda: primary.write_object(NAME, instance_id) == {"result": {}}, f"a write of instance {instance_id}")
 
 
 def test_barrier_names_a_pg_that_is_cut_off_with_the_fenced_instance(store):

@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import itertools
 import os
 import shutil
 import signal
@@ -12,10 +11,8 @@ import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import create_key_file
-from object_store.store import POOL_NAME, SETTINGS, Client, Store
-
-NAME = "object0"
-INSTANCE_IDS = map(str, itertools.count())
+from object_store.store import SETTINGS, Client, Store
+from object_store.peering_support import NAME, create_epoch, move_pg, start_daemons, stop_daemons
 
 
 @pytest.fixture
@@ -30,26 +27,6 @@ def start_store(create_cluster):
             return store
 
         yield start
-
-
-def move_pg(store, daemon_ids):
-    store.apply_command("override.set", pool=POOL_NAME, pg=0, daemons=daemon_ids)
-    store.wait_until_clean()
-
-
-def stop_daemons(store, *daemon_ids):
-    for daemon_id in daemon_ids:
-        store.daemons[daemon_id].kill()
-    commands = [{"type": "daemon.mark_down", "id": daemon_id, "force": True} for daemon_id in daemon_ids]
-    store.apply_command("batch", commands=commands)
-
-
-def start_daemons(store, *daemon_ids):
-    store.start_daemons([store.daemons[daemon_id] for daemon_id in daemon_ids])
-
-
-def create_epoch(store):
-    return store.apply_command("blocklist.add", client="vm", instance_id=next(INSTANCE_IDS))
 
 
 def wait_for_checkpoint(store):

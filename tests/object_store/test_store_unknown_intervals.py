@@ -11,7 +11,7 @@ import pytest
 from harness import wait_until
 from object_store.restores import restore_map, resume_io, save_backup
 from object_store.store import POOL_NAME, SETTINGS, Daemon, Store
-from object_store.test_store_peers import NAME, create_epoch, move_pg, start_daemons, stop_daemons
+from object_store.peering_support import NAME, create_epoch, move_pg, start_daemons, stop_daemons
 
 
 @pytest.fixture

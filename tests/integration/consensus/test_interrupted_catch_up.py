@@ -10,7 +10,7 @@ import pytest
 from harness import wait_until
 from harness.freshness import move_behind_link, move_listeners
 from harness.known_issues import is_reached_within
-from integration.consensus.test_snapshot_transfer import make_attribute_command, send_batch, start_behind_links
+from integration.consensus.support import make_attribute_command, send_batch, start_behind_links
 
 MAX_CONNECTION_BYTES = 60_000
 BATCH_COUNT = 6

@@ -11,7 +11,7 @@ from harness.releases import OLD_PROGRAM, requires_release
 from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command
 from harness.tokens import create_token, hash_token
 from harness.upgrades import replace_program, transfer_leadership
-from integration.rest_api.test_final_outcomes import submit_commands
+from harness.local_commands import submit_commands
 
 MARK_LOST = {"type": "daemon.mark_lost", "id": 0, "force": True}
 

@@ -9,10 +9,10 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
+from harness.releases import OLD_PROGRAM
 from harness.signed_hello import SignedConnection
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, send_hello
 from harness.upgrades import transfer_leadership
-from integration.upgrades.test_guard_upgrade import OLD_PROGRAM
 
 MAX_NOTICE_AGE_S = 3
 

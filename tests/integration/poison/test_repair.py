@@ -6,7 +6,7 @@ from harness import BINARY_DIRECTORY
 from harness.agents import create_key_file
 from harness.replica_connection import make_local_command
 from harness.scripted_replica import get_message_type
-from integration.rest_api.test_final_outcomes import submit_commands
+from harness.local_commands import submit_commands
 from integration.restore.support import list_items
 
 

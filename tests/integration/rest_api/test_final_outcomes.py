@@ -7,17 +7,12 @@ import pytest
 
 from harness import wait_until
 from harness.open_requests import open_connection
-from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command
+from harness.replica_connection import make_daemon_command, make_local_command
+from harness.local_commands import submit_commands
 
 UPLOAD_COUNT = 72
 OVERRIDE_COUNT = 400
 MAX_DENIED_KEY_COUNT = 1024
-
-
-def submit_commands(member, commands):
-    with ReplicaConnection(member, "ADMIN") as connection:
-        connection.send_request(tag=1, submit={"commands": commands})
-        return connection.receive_event("submit_reply").answers
 
 
 def test_cancellation_binds_request_id_after_stale_evidence(cluster):
