@@ -14,6 +14,7 @@ Machine::Machine(Cluster& cluster, MemberId member_id, pb::PaxosConfiguration se
 
 void Machine::start_process() {
   if (node_) return;
+  scheduler_.draw_chance(0);  // Unused. Without this draw, each seed that a test names would give another run.
   scheduler_.record_event("process_started", "member={}", member_id_);
   const bool is_behind = store::read_sync_position(disk_) < disk_.get_synced_image().sync_position;
   replica::NodeOptions options{.member_id = member_id_,

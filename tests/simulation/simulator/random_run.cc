@@ -34,6 +34,7 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
     if (paxos.recovery_timeout < 1s) options.settings.history_deferral_delay = 0s;
     if (paxos.max_message_bytes == 500) options.settings.max_unpublished_writes = 5;
   }
+  scheduler.draw_number(4);  // Unused, as the draw in Machine::start_process().
   if (seed >= kFirstSeedThatTrimsResults) options.settings.retention.result_count = 100;
   options.has_generation = seed >= kFirstSeedWithClaims;
   if (options.has_generation) paxos.listening_time = scheduler.draw_element<Duration>({3s, paxos.listening_time});
