@@ -8,6 +8,8 @@ file(GLOB_RECURSE instrumented_sources CONFIGURE_DEPENDS ${source_directory}/bas
 add_library(fuzz_objects OBJECT ${instrumented_sources} fuzz_support.cc ../enable_invariant_checks.cc)
 target_compile_options(fuzz_objects PUBLIC -O1 -fsanitize=fuzzer-no-link ${sanitizers})
 target_compile_definitions(fuzz_objects PUBLIC _GLIBCXX_ASSERTIONS)
+set_source_files_properties(${source_directory}/protocol/release.cc
+                            PROPERTIES COMPILE_DEFINITIONS CLUSTERMAP_VERSION="${PROJECT_VERSION}")
 target_link_options(fuzz_objects PUBLIC -fsanitize=fuzzer ${sanitizers})
 target_link_libraries(fuzz_objects PUBLIC clustermap_module_support)
 
