@@ -67,6 +67,12 @@ Without proofs, the controller asks the whole rack of a reported daemon for beac
 Among 40,000 daemons in 200 racks, no daemon answers more than 210 witness heartbeats in a round. With the panels of daemons
 that serve by peering, that is three times as many.
 
+Among 40,000 daemons, a report costs the controller 2 to 3 µs on arrival. One evaluation of 600 reports takes about 1 ms, of
+20,000 about 30 ms, and of a million, as after the loss of a site, 0.6 s (CPU time on a busy machine). The first version
+took 1.7 s, because it built a set of hosts for each rule and target. Evaluations are spaced by their estimated duration.
+Keeping only a few proven reports for each target would remove most of the rest, but then a daemon's own opposing reports
+could all be dropped, and it would look dead.
+
 ## Costs
 
 - A dead daemon whose reporters send no proofs goes down after 3 s of silence, unless a majority of the racks reports it.

@@ -15,7 +15,8 @@ REPORT_DURATION_MS = 2000
 REPORTER_COUNT = 3
 # Under half of each rack fails, so that every daemon is judged by its own reports.
 DAEMON_COUNT = 500
-RACK_COUNT = 3
+RACK_COUNT = 2
+WITNESS_COUNT = 9
 
 
 def receive_down_epochs(observer: RelayConnection, daemon_count: int) -> dict[int, tuple[float, int]]:
@@ -49,7 +50,7 @@ def measure_failure_sequence(cluster: Cluster, stack: contextlib.ExitStack, spac
 
     wait_until(send_boot_notices, "the boots")
     time.sleep(3)  # The controller records the daemons' source addresses and selects the witnesses meanwhile.
-    witness_set = wait_for_witnesses(member, RACK_COUNT)
+    witness_set = wait_for_witnesses(member, WITNESS_COUNT)
     daemons = member.get(target).json["items"]
     observer = send_hello(cluster, member.subscriber_port, grant_client(cluster, "observer"))
     stack.callback(observer.close)

@@ -187,10 +187,21 @@ def start_example_daemons(stack, cluster, program):
     return processes
 
 
-def test_example_daemons_prove_the_failure_of_one_that_answers_the_service(create_cluster):
+@pytest.mark.parametrize("has_old_relay", [False, True])
+def test_example_daemons_prove_the_failure_of_one_that_answers_the_service(create_cluster, has_old_relay):
     cluster = create_cluster(member_count=1)
+    if has_old_relay:
+        if "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ:
+            pytest.skip("needs the programs of release 0.5")
+        cluster.add_relay("old").start(f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd")
     with contextlib.ExitStack() as stack:
         reporters = start_example_daemons(stack, cluster, BINARY_DIRECTORY / "example-daemon")[:2]
+
+        def list_session_relays():
+            return [item.get("relay") for item in cluster.members[0].get("/v1/sessions").json["items"]]
+
+        if has_old_relay:
+            wait_until(lambda: list_session_relays() == ["old"] * 5, "the daemons' move to the standalone relay")
 
         def probe_and_check():
             for process in reporters:

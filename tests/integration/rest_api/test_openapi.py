@@ -9,6 +9,7 @@ from jsonschema import Draft202012Validator
 from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, grant_client, send_hello
 from harness.tokens import create_token
+from harness.witnesses import wait_for_witnesses
 
 TARGETS = {
     "/v1/commands/{request_id}": "/v1/commands/setup",
@@ -36,10 +37,12 @@ def member(open_cluster):
         member = cluster.members[0]
         for daemon_id in (1, 2, 3):
             create_daemon(cluster, daemon_id)
-        with contextlib.closing(connect_daemon(member, 4)) as connection:
-            boot_daemon(member, connection, 4)
-        removal = {"type": "daemon.remove", "id": 4, "force": True}
-        cluster.apply_command({"type": "batch", "commands": [removal], "import": {"id": "setup", "if_version": 0}})
+        for daemon_id in (4, 5, 6):
+            with contextlib.closing(connect_daemon(member, daemon_id)) as connection:
+                boot_daemon(member, connection, daemon_id)
+        wait_for_witnesses(member, 3)
+        removals = [{"type": "daemon.remove", "id": daemon_id, "force": True} for daemon_id in (4, 5, 6)]
+        cluster.apply_command({"type": "batch", "commands": removals, "import": {"id": "setup", "if_version": 0}})
         cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3}, request_id="setup")
         schemas = member.get("/v1/openapi.json").json["components"]["schemas"]
         for name in "OverrideSet BlocklistAdd FlagSet RelayAdd AgentAdd AttributeSet FeatureRequire".split():
@@ -120,8 +123,9 @@ def test_every_response_matches_its_schema(member, document):
     for method, target, operation in list_operations(member, document):
         if method == "GET":
             response = member.get(target)
-            # Only a running daemon can fill that list; test_peering.py validates its items.
-            is_populated = b'"items":[]' not in response.body or target == "/v1/acting-sets"
+            # Only a running daemon can fill the first list, whose items test_peering.py validates. The second
+            # needs a member that has lost an epoch.
+            is_populated = b'"items":[]' not in response.body or target in ("/v1/acting-sets", "/v1/claims")
             assert response.status == 200 and is_populated, target
         else:
             response = member.send_request(method, target)
