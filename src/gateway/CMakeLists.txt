@@ -7,7 +7,7 @@ foreach(asset IN LISTS assets)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${asset})
 endforeach()
 
-add_clustermap_library(gateway USES balancer feed map replica_client restore sandbox INCLUDES module
+add_clustermap_library(gateway USES balancer feed map replica replica_client restore sandbox INCLUDES module
                        LINKS absl::flat_hash_set absl::strings absl::random_random absl::time Boost::headers
                              nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::prometheus PkgConfig::xxhash
                              spdlog::spdlog)

@@ -48,6 +48,7 @@ struct Services {
   uint64_t unlogged_authentication_count = 0;
   net::BackgroundThread background;  // Must not wait for the disk, because /metrics needs it.
   net::BackgroundThread instance_thread;
+  net::BackgroundThread backup_thread{loop};
   Planner planner;
   PoolHistory pool_history;
   HistoryReader history;

@@ -32,7 +32,7 @@ constexpr Field kBatchFields[] = {
 
 Status authorize_command(Role role, const CommandType& type) {
   if (role == type.role || (role <= Role::kAdmin && role > type.role)) return {};
-  if (role == Role::kAdmin && type.role == Role::kEnroller) return {};
+  if (role == Role::kAdmin && type.role != Role::kController) return {};
   if (type.role == Role::kController) return make_error(kForbidden, "type", "only the controller sends ", type.name);
   return make_error(kForbidden, "type", type.name, " requires the role ",
                     map::kRoleNames[static_cast<size_t>(type.role)]);
@@ -50,6 +50,8 @@ class Execution {
 
   Status validate_commands() {
     if (!is_batch_) return validate_command(document_);
+    // A batch can store checkpoints and imports without any command.
+    if (caller_.role == Role::kBackup) return make_error(kForbidden, "type", "the role backup cannot send a batch");
     RETURN_IF_ERROR(validate_fields(document_, kBatchFields, std::span(kCommonFields).subspan(1)));
     auto& elements = std::ranges::find(document_.children, "commands", &JsonValue::key)->children;
     if (elements.empty() && !document_.has_member(kImportField.name))

@@ -18,8 +18,8 @@ struct Request {
   std::string_view evidence;
 };
 
-// All but the last equal fb::Role. Each up to kAdmin includes those before it, and kAdmin also kEnroller.
-enum class Role : uint8_t { kReader, kOrchestrator, kOperator, kAdmin, kEnroller, kController };
+// All but the last equal fb::Role. Each up to kAdmin includes those before it, and kAdmin all of fb::Role.
+enum class Role : uint8_t { kReader, kOrchestrator, kOperator, kAdmin, kEnroller, kBackup, kController };
 
 struct Caller {
   Role role;

@@ -5,12 +5,8 @@
 #include "net/connection.h"
 #include "protocol/framing.h"
 #include "protocol/hello.h"
-#include "store/backup_file.h"
 
 namespace clustermap::replica {
-namespace {
-
-constexpr std::chrono::seconds kReplyTimeout{30};
 
 // A blocking client of the replica's local socket.
 class AdminConnection {
@@ -42,10 +38,14 @@ class AdminConnection {
   }
 
  private:
+  static constexpr std::chrono::seconds kReplyTimeout{30};
+
   net::EventLoop loop_;
   net::ConnectionPtr connection_;
   pb::ReplicaEvent reply_;
 };
+
+namespace {
 
 void ignore_row(store::Series /*series*/, uint64_t /*row_number*/, const std::string& /*row*/) {}
 
@@ -61,29 +61,40 @@ BackupSummary summarize_backup(const pb::BackupHeader& header, const store::Stat
 
 }  // namespace
 
-BackupSummary save_backup(const NodeConfig& config, const std::filesystem::path& file) {
-  AdminConnection connection(config);
+BackupStream::BackupStream(const NodeConfig& config, bool verifies_records)
+    : connection_(std::make_unique<AdminConnection>(config)) {
+  if (!verifies_records) receiver_.discard_records();
   pb::ReplicaRequest request;
   request.set_read_barrier(true);
-  pb::BackupHeader header;
-  header.set_cluster_id(config.cluster_id);
-  header.set_created_ms(net::get_unix_time_ms());
-  header.set_stale(!connection.send_request(request).read_barrier_passed());
+  header_.set_cluster_id(config.cluster_id);
+  header_.set_created_ms(net::get_unix_time_ms());
+  header_.set_stale(!connection_->send_request(request).read_barrier_passed());
+  unread_bytes_ = encoder_.encode_header(header_);
+}
 
-  store::BackupWriter writer(file, header);
-  store::TransferReceiver receiver({}, 1);
-  while (true) {
-    *request.mutable_backup() = receiver.make_request();
-    pb::ReplicaEvent reply = connection.send_request(request);
-    if (reply.has_error()) throw std::runtime_error(reply.error().message());
-    writer.write_frame(reply.backup_chunk());
-    const auto completion = receiver.add_chunk(std::move(*reply.mutable_backup_chunk()), ignore_row);
-    if (!completion) throw std::runtime_error(completion.error().message);
-    if (*completion) {
-      writer.finish_file();
-      return summarize_backup(header, (*completion)->snapshot);
-    }
-  }
+BackupStream::~BackupStream() = default;
+
+std::string BackupStream::read_part() {
+  if (completion_) return {};
+  pb::ReplicaRequest request;
+  *request.mutable_backup() = receiver_.make_request();
+  pb::ReplicaEvent reply = connection_->send_request(request);
+  if (reply.has_error()) throw std::runtime_error(reply.error().message());
+  unread_bytes_ += encoder_.encode_frame(reply.backup_chunk());
+  auto completion = receiver_.add_chunk(std::move(*reply.mutable_backup_chunk()), ignore_row);
+  if (!completion) throw std::runtime_error(completion.error().message);
+  completion_ = std::move(*completion);
+  return std::exchange(unread_bytes_, {});
+}
+
+BackupSummary BackupStream::get_summary() const { return summarize_backup(header_, completion_.value().snapshot); }
+
+BackupSummary save_backup(const NodeConfig& config, const std::filesystem::path& file) {
+  BackupStream stream(config, /*verifies_records=*/true);
+  store::BackupWriter writer(file);
+  for (std::string part = stream.read_part(); !part.empty(); part = stream.read_part()) writer.write_bytes(part);
+  writer.finish_file();
+  return stream.get_summary();
 }
 
 BackupSummary inspect_backup(const std::filesystem::path& file) {

@@ -56,14 +56,22 @@ class BackupReader {
 
 }  // namespace
 
-BackupWriter::BackupWriter(std::filesystem::path path, const pb::BackupHeader& header)
+std::string BackupEncoder::encode_header(const pb::BackupHeader& header) {
+  return std::string(kSignature) + encode_frame(header);
+}
+
+std::string BackupEncoder::encode_frame(const google::protobuf::MessageLite& message) {
+  const std::string payload = message.SerializeAsString();
+  checksum_ = compute_sha256({to_view(checksum_), payload});
+  return encode_number(payload.size()).append(payload).append(to_view(checksum_));
+}
+
+BackupWriter::BackupWriter(std::filesystem::path path)
     : path_(std::move(path)), temporary_path_(path_.string() + ".XXXXXX") {
   if (std::filesystem::exists(path_)) throw std::runtime_error(path_.string() + " already exists");
   const int descriptor = mkstemp(temporary_path_.data());
   if (descriptor >= 0) stream_ = fdopen(descriptor, "w");
   if (stream_ == nullptr) throw_file_error(path_);
-  write_bytes(kSignature);
-  write_frame(header);
 }
 
 BackupWriter::~BackupWriter() {
@@ -73,14 +81,6 @@ BackupWriter::~BackupWriter() {
 
 void BackupWriter::write_bytes(std::string_view bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), stream_) != bytes.size()) throw_file_error(path_);
-}
-
-void BackupWriter::write_frame(const google::protobuf::MessageLite& message) {
-  const std::string payload = message.SerializeAsString();
-  checksum_ = compute_sha256({to_view(checksum_), payload});
-  write_bytes(encode_number(payload.size()));
-  write_bytes(payload);
-  write_bytes(to_view(checksum_));
 }
 
 void BackupWriter::finish_file() {

@@ -7,23 +7,30 @@
 // A backup file holds the chunks of a transfer to an empty store. Errors are thrown as std::runtime_error.
 namespace clustermap::store {
 
+// Returns the consecutive parts of one file: first the header, then each chunk.
+class BackupEncoder {
+ public:
+  std::string encode_header(const pb::BackupHeader& header);
+  std::string encode_frame(const google::protobuf::MessageLite& message);
+
+ private:
+  Digest checksum_{};
+};
+
 class BackupWriter {
  public:
   // Only the owner may read the file. It appears at `path`, which must not exist, when finish_file() succeeds.
-  BackupWriter(std::filesystem::path path, const pb::BackupHeader& header);
+  explicit BackupWriter(std::filesystem::path path);
   BackupWriter(const BackupWriter&) = delete;
   ~BackupWriter();
 
-  void write_frame(const google::protobuf::MessageLite& message);
+  void write_bytes(std::string_view bytes);
   void finish_file();
 
  private:
-  void write_bytes(std::string_view bytes);
-
   std::filesystem::path path_;
   std::string temporary_path_;
   FILE* stream_ = nullptr;
-  Digest checksum_{};
 };
 
 struct BackupContents {

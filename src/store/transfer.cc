@@ -309,7 +309,8 @@ Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     decoder_.emplace(kAllSections);
   }
   for (const pb::SnapshotChunk& record_chunk : chunk.record_chunks()) {
-    auto sealed = decoder_->add_chunk(record_chunk);
+    Result<std::optional<EpochState>> sealed = record_chunk.is_last() ? std::optional(EpochState()) : std::nullopt;
+    if (!discards_records_) sealed = decoder_->add_chunk(record_chunk);
     if (!sealed) return sealed.error();
     request_.set_next_record_chunk(record_chunk.chunk_index() + 1);
     if (*sealed) {

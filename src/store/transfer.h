@@ -76,6 +76,8 @@ class TransferReceiver {
   TransferReceiver(const pb::ReplicatedState& own_state, uint64_t first_request_number,
                    std::string_view own_module = {});
 
+  // The receiver then neither keeps nor verifies the records, and its Completion has no `snapshot.sealed`.
+  void discard_records() { discards_records_ = true; }
   // Requests the next chunk, or repeats the request for it.
   const pb::TransferRequest& make_request();
   // `chunk` answers any of the requests since the last chunk.
@@ -96,6 +98,7 @@ class TransferReceiver {
   std::array<pb::SeriesRange, kAllSeries.size()> ranges_;  // The rows that the receiver has.
   std::string own_module_;
   bool is_module_omitted_ = false;
+  bool discards_records_ = false;
   Completion completion_;
   std::optional<SnapshotDecoder> decoder_;
 };

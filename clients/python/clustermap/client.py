@@ -1,11 +1,12 @@
 """The typed REST client. docs/python-client.md describes it."""
 
 from collections.abc import Iterator, Sequence
-from typing import Literal, cast
+from typing import BinaryIO, Literal, cast
 
-from clustermap import responses
+from clustermap import backups, responses
 from clustermap.commands import Batch, Command
-from clustermap.errors import NotFoundError, RejectedError
+from clustermap.config import FilePath
+from clustermap.errors import NotFoundError, RejectedError, RequestError
 from clustermap.gateway_connection import Request
 from clustermap.responses import Item, Page, Result
 from clustermap.transport import MAX_HISTORY_PAGE_SIZE, Transport, encode_body, quote_segment
@@ -140,6 +141,27 @@ class Client(Transport):
 
     def get_upgrade(self) -> responses.Upgrade:
         return cast(responses.Upgrade, self.read_json("/v1/upgrade"))
+
+    def stream_backup(self, output: BinaryIO) -> backups.Backup:
+        """Writes a backup to `output`, which is incomplete after an error. Does not send `backup.record`."""
+        return backups.write_stream(self, output)
+
+    def save_backup(self, file: FilePath) -> backups.SavedBackup:
+        """Creates or replaces `file` once the backup is complete and synced, and then calls `record_backup`.
+
+        Only the owner may read the file. A stale backup replaces none. A local failure raises OSError.
+        """
+        return self.record_backup(backups.write_file(self, file))
+
+    def record_backup(self, backup: backups.Backup) -> backups.SavedBackup:
+        """Tells the cluster that `backup` is stored, unless it is stale. Reports a failure only in the result."""
+        error_text = "the backup is stale" if backup["stale"] else None
+        if error_text is None:
+            try:
+                self.submit_command({"type": "backup.record", "created_ms": backup["created_ms"]})
+            except RequestError as error:
+                error_text = str(error)
+        return cast(backups.SavedBackup, {**backup, "record_error": error_text})
 
     def get_restore(self) -> responses.Restore:
         return cast(responses.Restore, self.read_json("/v1/restore"))

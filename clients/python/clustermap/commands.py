@@ -299,7 +299,7 @@ class AttributeRemove(TypedDict):
     force: NotRequired[bool]
 
 
-Role = Literal["reader", "orchestrator", "operator", "admin", "enroller"]
+Role = Literal["reader", "orchestrator", "operator", "admin", "enroller", "backup"]
 
 
 class TokenCreate(TypedDict):
@@ -376,6 +376,13 @@ class FeatureRequire(TypedDict):
     force: NotRequired[bool]
 
 
+class BackupRecord(TypedDict):
+    type: Literal["backup.record"]
+    created_ms: NotRequired[int]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 Command = (
     ClientGrant
     | ClientSetKeys
@@ -417,6 +424,7 @@ Command = (
     | AgentAdd
     | AgentRemove
     | FeatureRequire
+    | BackupRecord
 )
 
 

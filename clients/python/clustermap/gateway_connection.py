@@ -24,7 +24,8 @@ _PORT_HINT = "check that the member address has the peer port, which is the HTTP
 class Request(NamedTuple):
     """`request_id` is set only if the request can enter the log. The server may hold the request for `wait_s`.
 
-    `queried_request_id` is set for the read of a recorded result.
+    `queried_request_id` is set for the read of a recorded result. With `is_streamed`, the decoded body of a success has
+    the unread `response`, which owns its connection, and the `stale` and `epoch` of its headers.
     """
 
     method: str
@@ -34,6 +35,7 @@ class Request(NamedTuple):
     wait_s: float = 0
     expects_json: bool = True
     queried_request_id: str | None = None
+    is_streamed: bool = False
 
 
 class AttemptError(Exception):
@@ -77,6 +79,14 @@ def _decode_body(status: int, data: bytes) -> Any:
         case dict() if status == 200:
             return body
     raise ValueError(f"HTTP {status} with an unexpected body")
+
+
+def _read_body(request: Request, response: http.client.HTTPResponse) -> Any:
+    if request.is_streamed and response.status == 200:
+        is_stale = response.getheader("Clustermap-Stale") == "true"
+        return {"response": response, "stale": is_stale, "epoch": int(response.getheader("Clustermap-Min-Epoch", 0))}
+    data = response.read()
+    return _decode_body(response.status, data) if request.expects_json or response.status != 200 else data
 
 
 def _check_request_id(request: Request, status: int, body: Any) -> None:
@@ -143,6 +153,8 @@ class Gateway:
         headers = dict(self._headers)
         if request.request_id is not None:
             headers["Idempotency-Key"] = request.request_id
+        if request.is_streamed:
+            headers["Connection"] = "close"
         self._busy_connections.add(connection)
         is_reusable = False
         try:
@@ -150,8 +162,7 @@ class Gateway:
             connection.sock.settimeout(response_timeout_s)
             connection.request(request.method, request.target, request.body, headers)
             response = connection.getresponse()
-            data = response.read()
-            body = _decode_body(response.status, data) if request.expects_json or response.status != 200 else data
+            body = _read_body(request, response)
             _check_request_id(request, response.status, body)
             self._last_response_time = time.monotonic()
             self.member_id = int(response.getheader("Clustermap-Member", 0)) or None

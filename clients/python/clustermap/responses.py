@@ -574,6 +574,7 @@ class Upgrade(State):
 
 
 class Health(State):
+    last_backup_ms: NotRequired[int]
     severity: Severity
     warnings: list[HealthWarning]
 

@@ -130,8 +130,8 @@ class Transport:
         self._unresolved_request_ids.discard(request_id)
         return result
 
-    def read_json(self, path: str, parameters: Parameters | None = None, wait_s: float = 0) -> Any:
-        """Omits the parameters whose value is None."""
+    def make_read_target(self, path: str, parameters: Parameters | None = None) -> str:
+        """Adds the client's consistency parameters, and omits the parameters whose value is None."""
         consistency = "linearizable" if self.linearizable else None
         defaults: Parameters = {"consistency": consistency, "min_epoch": self.min_epoch}
         query = urlencode(
@@ -142,8 +142,12 @@ class Transport:
             },
             quote_via=quote,
         )
+        return f"{path}?{query}" if query else path
+
+    def read_json(self, path: str, parameters: Parameters | None = None, wait_s: float = 0) -> Any:
+        """Omits the parameters whose value is None."""
         queried_id = unquote(path.removeprefix(_RESULT_PATH_PREFIX)) if path.startswith(_RESULT_PATH_PREFIX) else None
-        target = f"{path}?{query}" if query else path
+        target = self.make_read_target(path, parameters)
         return self.send_request(Request("GET", target, wait_s=wait_s, queried_request_id=queried_id))
 
     def read_bytes(self, path: str) -> bytes:

@@ -8,7 +8,7 @@ from typing import Any
 
 from clustermapctl import arguments as shared
 from clustermapctl import bulk_import, completion, epochs, faults, keys, readiness, reads, record_history, undo
-from clustermapctl import claims, values, views, writes
+from clustermapctl import backups, claims, values, views, writes
 from clustermapctl import maintenance, restore, selection, steps, token_secrets
 from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
@@ -279,6 +279,12 @@ _HISTORY = [
         run=reads.read_list, render=views.render_faults,
     ),
     _define_read("fault show", "Show a fault and its command", "/v1/faults/{id}", shared.FAULT_ID),
+    _define_read(
+        "backup save", "Download a backup, and record its time for health", "/v1/backup",
+        Argument("file", "a file, a directory, or - for standard output", is_field=False, metavar="FILE"),
+        make_integer("--keep", "then delete all but the newest N backups of the directory", True, is_field=False),
+        run=backups.save_backup,
+    ),
     _define_read(
         "fault export", "Save a bundle for offline replay", "/v1/faults/{id}/bundle",
         shared.FAULT_ID,

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <openssl/ssl.h>
 
+#include "base/generation.h"
 #include "gateway/health/memory_check.h"
 #include "gateway/responses.h"
+#include "map/backup_time.h"
 #include "map/keys.h"
 #include "net/certificate_expiry.h"
 #include "protocol/map_budget.h"
@@ -15,6 +17,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kRefreshTimeout{250};
 constexpr std::chrono::minutes kRecentFaultAge{10};
+// Two periods of clustermap-backup.timer.
+constexpr std::chrono::hours kMaxBackupAge{48};
 constexpr std::chrono::seconds kRoleWarningLifetime{5};
 // A gateway reports its warnings and limits every second.
 constexpr std::chrono::seconds kMaxGatewayMessageAge{3};
@@ -80,6 +84,17 @@ void check_memory_limits(const RecordSet& records, std::vector<Warning>& warning
   warnings.push_back(
       make_warning("memory_limit_low", *shortage,
                    "raise the limit and restart the member, or lower the budget with `clustermapctl budget set`"));
+}
+
+// Until the first backup, the age is that of the generation, whose number is the time of its creation.
+void check_backup_age(const RecordSet& records, int64_t now_ms, std::vector<Warning>& warnings) {
+  const int64_t backup_ms = map::read_backup_time_ms(records);
+  const int64_t start_ms = backup_ms != 0 ? backup_ms : static_cast<int64_t>(read_generation(records).number);
+  const auto age = std::chrono::floor<std::chrono::hours>(std::chrono::milliseconds(now_ms - start_ms));
+  if (start_ms == 0 || age < kMaxBackupAge) return;
+  warnings.push_back(
+      make_warning("backup_overdue", fmt::format("no backup was recorded for {} hours", age.count()),
+                   "run `clustermapctl backup save FILE`, and enable or repair clustermap-backup.timer"));
 }
 
 void check_certificates(SSL_CTX* context, std::vector<Warning>& warnings) {
@@ -273,6 +288,7 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   shared_warnings_.append_peer_warnings(warnings);
   relays_.append_warnings(warnings);
   append_silent_roles(warnings);
+  check_backup_age(replica_.get_state().records, replica_.get_cluster_time_ms(), warnings);
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
   if (net::Clock::now() - controller_warnings_time_ < kRoleWarningLifetime) {
     warnings.insert(warnings.end(), controller_warnings_.warnings().begin(), controller_warnings_.warnings().end());

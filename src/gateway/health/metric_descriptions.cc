@@ -16,6 +16,7 @@ std::string_view get_metric_description(std::string_view name) {
       {"health_warnings", "Current health warnings by code and severity."},
       {"http_connections", "Open HTTPS connections."},
       {"is_leader", "1 if this member is the leader, otherwise 0."},
+      {"last_backup_timestamp_seconds", "Unix time of the newest recorded backup, or 0."},
       {"quorum", "1 if this member is current and in contact with a majority, otherwise 0."},
       {"relay_admissions_total", "Subscribers admitted."},
       {"relay_agents", "Agents that are being fed."},

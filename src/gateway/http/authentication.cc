@@ -33,8 +33,12 @@ std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view
     return std::nullopt;
   // One machine's clock cannot show that a token is still valid.
   if (record->expires_at_ms() != 0 && !replica.has_cluster_time()) return std::nullopt;
-  return Caller{record->name()->str(), std::move(credential), record->role() == fb::Role::Admin,
-                record->role() == fb::Role::Reader};
+  const fb::Role role = record->role();
+  return Caller{.principal = record->name()->str(),
+                .credential = std::move(credential),
+                .is_admin = role == fb::Role::Admin,
+                .is_reader = role == fb::Role::Reader || role == fb::Role::Backup,
+                .may_back_up = role == fb::Role::Admin || role == fb::Role::Backup};
 }
 
 bool is_expiry_uncertain(const ReplicaClient& replica, std::string_view authorization) {

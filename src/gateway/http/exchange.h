@@ -12,12 +12,17 @@ namespace clustermap::gateway {
 
 inline constexpr std::string_view kJsonContentType = "application/json";
 
+// Receives the next part of a body, which is empty at its end. An error closes the connection.
+using BodyPartHandler = std::function<void(Result<std::string>)>;
+
 struct Response {
   int status = 200;
   std::string body;
   std::string_view content_type = kJsonContentType;  // Has static storage duration.
   std::string extra_headers{};                       // Complete header lines, without any text from a request.
   bool is_outcome = false;                           // Of a command that is, or may be, in the log.
+  // If set, `body` is only the first part. Called whenever the previous part is sent; answers on the event loop.
+  std::function<void(BodyPartHandler)> read_body_part{};
 };
 
 // A failed request. A route's handler may throw it, but not from a callback.
@@ -25,7 +30,8 @@ struct Caller {
   std::string principal;
   std::string credential;  // SHA-256 of the token.
   bool is_admin = false;
-  bool is_reader = false;
+  bool is_reader = false;  // Also for the role backup.
+  bool may_back_up = false;
 
   bool operator==(const Caller&) const = default;
 };

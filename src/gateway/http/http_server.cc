@@ -1,5 +1,7 @@
 #include "gateway/http/http_server.h"
 
+#include <absl/strings/match.h>
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/bind_executor.hpp>
@@ -63,16 +65,39 @@ struct HttpServer::State {
 
 namespace {
 
-// One buffer, so that a small response is one TLS record and one system call.
+// Returns the value of the Date header, which is formatted once a second.
+const std::string& get_http_date() {
+  thread_local std::time_t formatted_time = 0;
+  thread_local std::string date;
+  if (const std::time_t now = std::time(nullptr); std::exchange(formatted_time, now) != now)
+    date = absl::FormatTime("%a, %d %b %Y %H:%M:%S GMT", absl::FromTimeT(now), absl::UTCTimeZone());
+  return date;
+}
+
+// An empty `part` gives the chunk that ends a body.
+std::string encode_chunk(std::string_view part) { return fmt::format("{:x}\r\n{}\r\n", part.size(), part); }
+
+// One buffer, so that a small response is one TLS record and one system call. A streamed body that is not chunked ends
+// with the connection.
 std::string serialize_response(const Response& response, std::string_view common_headers, bool keep_alive,
-                               bool omit_body) {
+                               std::string_view body, bool is_chunked = false) {
   const auto reason = http::obsolete_reason(http::int_to_status(response.status));
+  std::string length_header = is_chunked ? "Transfer-Encoding: chunked\r\n" : "";
+  if (!response.read_body_part) length_header = fmt::format("Content-Length: {}\r\n", response.body.size());
   return fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\nCache-Control: no-store\r\n"
+      "HTTP/1.1 {} {}\r\nDate: {}\r\nContent-Type: {}\r\n{}Connection: {}\r\nCache-Control: no-store\r\n"
       "X-Content-Type-Options: nosniff\r\n{}{}\r\n{}",
-      response.status, std::string_view(reason), response.content_type, response.body.size(),
+      response.status, std::string_view(reason), get_http_date(), response.content_type, length_header,
       keep_alive ? "keep-alive" : "close", common_headers, response.extra_headers,
-      omit_body ? std::string_view() : response.body);
+      is_chunked && !body.empty() ? encode_chunk(body) : body);
+}
+
+// Removes the scheme and the authority of an absolute target, which a server must accept (RFC 9112, section 3.2.2).
+std::string_view remove_authority(std::string_view target) {
+  if (!absl::StartsWithIgnoreCase({target.data(), target.size()}, "https://") &&
+      !absl::StartsWithIgnoreCase({target.data(), target.size()}, "http://"))
+    return target;
+  return target.substr(std::min(target.find_first_of("/?", target.find("//") + 2), target.size()));
 }
 
 Error make_buffer_error() {
@@ -111,6 +136,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     const auto timeout = server_->settings.request_timeout;
     if (phase_ == Phase::kIdle && (input_.size() > 0 || parser_->got_some())) enter_phase(Phase::kReading, timeout);
     if (phase_ == Phase::kHandling || now < deadline_) return;
+    if (phase_ == Phase::kIdle) return cancel_read(Phase::kLingering);
     if (phase_ != Phase::kReading) return shut_down_socket();
     interrupt_request(
         {ErrorCode::kRequestTimeout, fmt::format("the request was incomplete after {} ms", timeout.count())});
@@ -120,9 +146,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool interrupt_request(const Error& error) {
     if (interruption_ || phase_ > Phase::kReading) return false;
     interruption_ = error;
-    deadline_ = Clock::now() + kLingerTimeout;
-    error_code ignored;
-    if (phase_ != Phase::kHandshake) std::ignore = stream_.next_layer().cancel(ignored);
+    cancel_read(phase_);
     return true;
   }
 
@@ -159,10 +183,17 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     deadline_ = Clock::now() + timeout;
   }
 
+  void cancel_read(Phase next_phase) {
+    error_code ignored;
+    if (phase_ != Phase::kHandshake) std::ignore = stream_.next_layer().cancel(ignored);
+    enter_phase(next_phase, kLingerTimeout);
+  }
+
   void check_protocol() {
     if (first_byte_ == kTlsHandshakeRecordType) return start_handshake();
     const Error error{ErrorCode::kTlsRequired, "this port serves HTTPS; use an https:// URL"};
-    output_ = serialize_response(make_error_response({}, error), server_->handlers.get_common_headers(), false, false);
+    const Response response = make_error_response({}, error);
+    output_ = serialize_response(response, server_->handlers.get_common_headers(), false, response.body);
     asio::async_write(stream_.next_layer(), asio::buffer(output_), continue_with(&HttpConnection::start_lingering));
   }
 
@@ -202,7 +233,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     const auto& request = parser_->get();
     if (!error && !has_unambiguous_length(request)) error = http::error::bad_transfer_encoding;
     exchange_->method = request.method() == http::verb::head ? "GET" : request.method_string();
-    exchange_->target = request.target();
+    exchange_->target = remove_authority(request.target());
     exchange_->authorization = request[http::field::authorization];
     exchange_->get_peer_address = [this] {
       error_code error;
@@ -230,6 +261,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       refuse_request({ErrorCode::kHeaderTooLarge, fmt::format("the request header exceeds {} bytes", kMaxHeaderBytes)});
     } else if (parser_->got_some()) {
       refuse_request({ErrorCode::kMalformedRequest, "the request is not valid HTTP/1.1: " + error.message()});
+    } else if (error == asio::error::operation_aborted) {
+      send_close_notify();  // After the idle timeout.
     }
   }
 
@@ -268,12 +301,30 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void refuse_request(const Error& error) { write_response(make_error_response(*exchange_, error), false, {}); }
 
   void write_response(const Response& response, bool keep_alive, Clock::duration duration) {
-    enter_phase(Phase::kWriting, server_->settings.request_timeout * (1 + response.body.size() / kMaxBodyBytes));
-    keep_alive_ = keep_alive;
-    output_ = serialize_response(response, server_->handlers.get_common_headers(), keep_alive,
-                                 parser_->get().method() == http::verb::head);
-    asio::async_write(stream_, asio::buffer(output_), continue_with(&HttpConnection::finish_response));
+    const bool has_body = parser_->get().method() != http::verb::head;
+    is_chunked_ = response.read_body_part && parser_->get().version() >= 11;
+    keep_alive_ = keep_alive && (is_chunked_ || !response.read_body_part);
+    if (has_body) read_body_part_ = response.read_body_part;
+    write_output(serialize_response(response, server_->handlers.get_common_headers(), keep_alive_,
+                                    has_body ? response.body : std::string_view(), is_chunked_));
     server_->handlers.on_response(*exchange_, response.status, duration);
+  }
+
+  void write_output(std::string bytes) {
+    output_ = std::move(bytes);
+    enter_phase(Phase::kWriting, server_->settings.request_timeout * (1 + output_.size() / kMaxBodyBytes));
+    asio::async_write(stream_, asio::buffer(output_), continue_with(&HttpConnection::continue_response));
+  }
+
+  // A failure sends neither the last chunk nor close_notify, so the client sees that the body is incomplete.
+  void continue_response() {
+    if (!read_body_part_) return finish_response();
+    phase_ = Phase::kHandling;
+    read_body_part_([this, self = shared_from_this()](Result<std::string> part) {
+      if (!part || is_shut_down_) return;
+      if (part->empty()) read_body_part_ = nullptr;
+      write_output(is_chunked_ ? encode_chunk(*part) : std::move(*part));
+    });
   }
 
   void finish_response() {
@@ -281,7 +332,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     parser_.reset();
     exchange_.reset();
     reservation_.reset();
-    if (keep_alive_) return read_header();
+    keep_alive_ ? read_header() : send_close_notify();
+  }
+
+  void send_close_notify() {
     enter_phase(Phase::kLingering, kLingerTimeout);
     stream_.async_shutdown([self = shared_from_this()](error_code) { self->start_lingering(); });
   }
@@ -307,11 +361,13 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   Clock::time_point deadline_;
   char first_byte_ = 0;
   bool keep_alive_ = false;
+  bool is_chunked_ = false;
   bool is_shut_down_ = false;
   boost::beast::flat_buffer input_{2 * kMaxHeaderBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   ExchangePtr exchange_;
   std::string output_;
+  decltype(Response::read_body_part) read_body_part_;
   std::optional<BufferBudget::Reservation> reservation_;
   std::optional<Error> interruption_;
 };

@@ -21,6 +21,8 @@ constexpr size_t kMaxRequestIdBytes = 128;
 // Returns nullptr after it has responded with an error.
 const Route* find_route(Exchange& exchange) {
   const std::string_view path = get_path(exchange.target);
+  // OPTIONS is the default method of HAProxy's health check.
+  if (exchange.method == "OPTIONS" && path == "/readyz") exchange.method = "GET";
   std::vector<std::string_view> allowed_methods;
   for (const Route& route : get_routes()) {
     const std::string_view method = route.name.substr(0, route.name.find(' '));
@@ -40,6 +42,7 @@ const Route* find_route(Exchange& exchange) {
   const std::string allowed = fmt::to_string(fmt::join(allowed_methods, ", "));
   Response response = make_error_response(
       exchange, {ErrorCode::kMethodNotAllowed, fmt::format("'{}' takes {}, not {}", path, allowed, exchange.method)});
+  if (exchange.method == "OPTIONS") response = make_json_response({{"methods", allowed_methods}});
   response.extra_headers = fmt::format("Allow: {}\r\n", allowed);
   exchange.send_response(std::move(response));
   return nullptr;
@@ -175,6 +178,13 @@ std::optional<Error> check_caller(Services& services, Exchange& exchange) {
   return error;
 }
 
+// Returns nullptr if `caller` is permitted.
+const char* find_missing_role(Access access, const Caller& caller) {
+  if (access == Access::kAdmin || access == Access::kAdminWithoutQuorum) return caller.is_admin ? nullptr : "admin";
+  if (access == Access::kBackup) return caller.may_back_up ? nullptr : "backup";
+  return access == Access::kWriter && caller.is_reader ? "orchestrator" : nullptr;
+}
+
 void authorize_request(Services& services, const ExchangePtr& exchange, const Route& route) {
   if (route.access == Access::kPublic || (route.access == Access::kStatus && !services.has_records())) {
     return call_handler(services, exchange, route);
@@ -189,11 +199,8 @@ void authorize_request(Services& services, const ExchangePtr& exchange, const Ro
   exchange->needs_quorum = route.access != Access::kAdminWithoutQuorum;
   authenticate_after_barrier(services, exchange, [&services, exchange, &route](const Status& status) {
     if (!status) return send_error(*exchange, status.error());
-    const bool needs_admin = route.access == Access::kAdmin || route.access == Access::kAdminWithoutQuorum;
-    const bool is_forbidden =
-        needs_admin ? !exchange->caller.is_admin : route.access == Access::kWriter && exchange->caller.is_reader;
-    if (!is_forbidden) return call_handler(services, exchange, route);
-    const char* role = needs_admin ? "admin" : "orchestrator";
+    const char* role = find_missing_role(route.access, exchange->caller);
+    if (role == nullptr) return call_handler(services, exchange, route);
     send_error(*exchange,
                {ErrorCode::kForbidden, fmt::format("{} requires the {} role, which principal '{}' does not have",
                                                    route.name, role, exchange->caller.principal)});

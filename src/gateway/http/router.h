@@ -20,6 +20,7 @@ enum class Access {
   kPlacement,  // As kToken, for an answer that is derived from all daemons and pools. See check_placement_inputs().
   kStatus,     // As kToken, but public while this member has no records and so cannot check a token.
   kWriter,     // As kToken, without the reader role.
+  kBackup,     // As kToken, with the role backup or admin.
   kAdmin,      // A token with the admin role, checked after a read barrier.
   kAdminWithoutQuorum,  // As kAdmin. Without quorum, the stale records decide, also for a write.
 };

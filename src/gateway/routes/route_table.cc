@@ -38,6 +38,7 @@ std::vector<Route> make_routes() {
       {"POST /v1/budget", kAdmin, handle_set_budget},
       {"GET /v1/upgrade", kToken, handle_get_upgrade},
       {"POST /v1/upgrade/finalize", kAdmin, handle_finalize_upgrade},
+      {"GET /v1/backup", kBackup, handle_get_backup},
       {"GET /v1/restore", kToken, handle_get_restore},
       {"POST /v1/restore/finish", kAdmin, handle_finish_restore},
       {"GET /v1/claims", kToken, handle_list_claims},

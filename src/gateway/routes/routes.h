@@ -36,6 +36,9 @@ RouteHandler handle_get_restore, handle_finish_restore;
 // Null for a map without a generation.
 Json describe_generation(const Generation& generation);
 
+// backup.cc
+RouteHandler handle_get_backup;
+
 // claims.cc
 RouteHandler handle_list_claims, handle_overrule_claims, handle_resume_recovery;
 

@@ -3,6 +3,7 @@
 
 #include "gateway/health/severity.h"
 #include "gateway/routes/routes.h"
+#include "map/backup_time.h"
 #include "map/copies.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
@@ -103,6 +104,8 @@ std::vector<Metrics::Sample> collect_samples(const Services& services) {
   values["quorum"] = services.replica.is_stale() ? 0 : 1;
   values["is_leader"] = status.leader_id() == services.config.member_id ? 1 : 0;
   values["epoch"] = static_cast<double>(services.replica.get_state().epoch);
+  values["last_backup_timestamp_seconds"] =
+      static_cast<double>(map::read_backup_time_ms(services.replica.get_state().records)) / 1000;
   values["http_connections"] = static_cast<double>(services.server.get_connection_count());
   values["gateway_queued_requests"] = static_cast<double>(services.workers.get_queued_count());
 
@@ -134,8 +137,10 @@ void handle_get_status(Services& services, const ExchangePtr& exchange) {
 }
 
 void handle_get_health(Services& services, const ExchangePtr& exchange) {
-  const auto send_health = [exchange](std::vector<Warning> warnings, const EpochState& state) {
+  const auto send_health = [&services, exchange](std::vector<Warning> warnings, const EpochState& state) {
     Json body = describe_state(state, exchange->is_stale);
+    const int64_t backup_time_ms = map::read_backup_time_ms(services.replica.get_state().records);
+    if (backup_time_ms != 0 && services.has_records()) body["last_backup_ms"] = backup_time_ms;
     body.update(describe_warnings("warnings", std::move(warnings), *exchange));
     exchange->send_response(make_json_response(body));
   };

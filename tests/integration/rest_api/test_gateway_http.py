@@ -1,10 +1,14 @@
 """HTTP and TLS: ordinary clients work, and oversized, slow and malformed requests get an error."""
 
 import contextlib
+import email.utils
 import http.client
 import json
+import re
 import socket
+import ssl
 import subprocess
+import time
 
 import pytest
 
@@ -203,3 +207,71 @@ def test_every_response_names_its_member_and_the_leader(member):
             lambda: get_member_ids(target) == (member.id, member.cluster.wait_for_leader().id),
             f"the ids in the headers of {target}",
         )
+
+
+def send_and_read_to_end(member, request):
+    """Raises ssl.SSLError unless the response ends with close_notify."""
+    context = ssl.create_default_context(cafile=member.cluster.ca_file)
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    tcp_socket = connect_tcp(member)
+    with context.wrap_socket(tcp_socket, server_hostname="127.0.0.1", suppress_ragged_eofs=False) as connection:
+        connection.sendall(request)
+        return b"".join(iter(lambda: connection.recv(1 << 16), b""))
+
+
+@pytest.mark.parametrize(
+    "header_line, body, expected_status",
+    [
+        (b"Content-Length: 2000000", b" " * 100_000, 413),
+        (b"Content-Length: 2000000", b" " * 2_000_000, 413),
+        (b"Content-Length: -1", b"", 400),
+        (b"Padding: " + b"x" * 100_000, b"", 431),
+        (b"Content-Length: 100", b"{", 408),
+    ],
+    ids=lambda value: repr(value)[:30],
+)
+def test_a_refusal_ends_with_close_notify(member, header_line, body, expected_status):
+    output = send_and_read_to_end(member, make_header(member, b"POST /v1/commands", header_line) + body)
+    assert output.startswith(b"HTTP/1.1 %d " % expected_status)
+
+
+def test_the_idle_timeout_after_a_refusal_ends_with_close_notify(create_cluster):
+    member = create_cluster(member_count=1, settings={"gateway": {"idle_timeout_ms": 1000}}).members[0]
+    assert send_and_read_to_end(member, b"GET /v1/pools HTTP/1.1\r\n\r\n").startswith(b"HTTP/1.1 401 ")
+
+
+@pytest.mark.parametrize("request_line", [b"GET /livez", b"GET /unknown", b"GET /v1/backup", b"malformed"])
+def test_every_response_has_the_date(member, request_line):
+    start_time = int(time.time())
+    output = send_and_read_to_end(member, make_header(member, request_line, b"Connection: close"))
+    date = re.search(rb"\r\nDate: (\w{3}, \d\d \w{3} \d{4} \d\d:\d\d:\d\d GMT)\r\n", output)[1].decode()
+    assert start_time - 1 <= email.utils.parsedate_to_datetime(date).timestamp() <= time.time()
+
+
+@pytest.mark.parametrize(
+    "target, expected_text",
+    [(b"https://localhost:1/v1/pools?limit=1", b'"items"'), (b"HTTP://localhost/livez", b'"live"'),
+     (b"https://localhost", b"<html"), (b"https://localhost?next=/livez", b"<html")],
+)
+def test_an_absolute_target_names_the_same_route_as_its_path(member, target, expected_text):
+    output = send_and_read_to_end(member, make_header(member, b"GET " + target, b"Connection: close"))
+    assert output.startswith(b"HTTP/1.1 200 ") and expected_text in output
+
+
+def test_options_passes_the_default_health_check_of_haproxy(member):
+    output = send_and_read_to_end(member, b"OPTIONS / HTTP/1.0\r\n\r\n")
+    assert output.startswith(b"HTTP/1.1 200 ") and b"\r\nAllow: GET\r\n" in output
+    assert b"\r\nAllow: POST, GET\r\n" in send_and_read_to_end(member, b"OPTIONS /v1/commands HTTP/1.0\r\n\r\n")
+    assert send_and_read_to_end(member, b"OPTIONS /unknown HTTP/1.0\r\n\r\n").startswith(b"HTTP/1.1 404 ")
+
+
+def test_options_reports_readiness(create_cluster):
+    first_member, *other_members = create_cluster(member_count=3).members
+
+    def get_status_code():
+        return int(send_and_read_to_end(first_member, b"OPTIONS /readyz HTTP/1.0\r\n\r\n").split()[1])
+
+    wait_until(lambda: get_status_code() == 200, "readiness")
+    for other_member in other_members:
+        other_member.kill()
+    wait_until(lambda: get_status_code() == 503, "the loss of quorum")
