@@ -165,7 +165,6 @@ class SlowMajority : public OverdueLeader {
       }
       while (!packets_by_due_time.empty() && packets_by_due_time.begin()->first <= now) {
         const Packet packet = std::move(packets_by_due_time.extract(packets_by_due_time.begin()).mapped());
-        if (is_ignored_by_previous_release(packet)) continue;
         get_core(packet.receiver_id).handle_message(packet.sender_id, packet.message);
       }
     });
@@ -184,18 +183,9 @@ class SlowMajority : public OverdueLeader {
     return members[3].chosen_payloads.size() - previous_count;
   }
 
-  // In release 0.4, a late reply of the previous phase does not count as contact.
-  bool is_ignored_by_previous_release(const Packet& packet) {
-    if (packet.receiver_id != previous_release_id) return false;
-    const State state = get_core(packet.receiver_id).get_state();
-    return (state == State::kCandidate && packet.message.has_pre_vote_reply()) ||
-           (state == State::kLeader && packet.message.has_promise());
-  }
-
   std::function<Duration(MemberId, MemberId)> get_max_latency = [](MemberId sender_id, MemberId receiver_id) {
     return sender_id == 1 || receiver_id == 1 ? 700ms : 200ms;
   };
-  MemberId previous_release_id = 0;
   std::multimap<Duration, Packet> packets_by_due_time;
 };
 
@@ -207,18 +197,6 @@ TEST_F(SlowMajority, ThreeDistantSitesKeepTheLeader) {
   const Ballot ballot = get_core(1).get_ballot();
   run_with_latency(11min);
   EXPECT_EQ(get_core(3).get_ballot(), ballot);
-}
-
-TEST_F(SlowMajority, WritesSucceedAfterTheLossOfTheLeaderIfALowIdRunsThePreviousRelease) {
-  previous_release_id = 2;
-  EXPECT_EQ(count_entries_after_cut({2, 3, 4, 5}), 100);
-}
-
-// Expected failure: member 5 has the highest ballot in every round, and gives up before its first promise.
-TEST_F(SlowMajority, WritesSucceedAfterTheLossOfTheLeaderIfTheHighestIdRunsThePreviousRelease) {
-  previous_release_id = 5;
-  const size_t chosen_count = count_entries_after_cut({2, 3, 4, 5});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(chosen_count, 0), "chosen_count");
 }
 
 // A candidate would depose the leader and then fail.
@@ -254,21 +232,9 @@ TEST_F(OverdueLeader, ShortPeriodsOfLatencyCauseNoElection) {
 
 class SaturatedLink : public OverdueLeader {
  protected:
-  // Release 0.4 sends no timestamps in Accepted, and echoes none.
-  void remove_timestamps(const std::set<MemberId>& sender_ids) {
-    for (Packet& packet : withheld_packets) {
-      if (!sender_ids.contains(packet.sender_id)) continue;
-      if (packet.message.has_accept()) packet.message.mutable_accept()->clear_echoed_time_ms();
-      if (packet.message.has_accepted()) packet.message.mutable_accepted()->clear_send_time_ms();
-    }
-  }
-
   // Saturates the links that `is_delivered` excludes for 60 s. A write that is proposed then must be chosen in 10 s.
-  void expect_timely_write(const std::set<MemberId>& previous_release_ids) {
-    const auto run_step = [&] {
-      remove_timestamps(previous_release_ids);
-      deliver_slowly();
-    };
+  void expect_timely_write() {
+    const auto run_step = [&] { deliver_slowly(); };
     run_load(60s, run_step);
     ASSERT_NE(find_leader(), 0);
     propose(find_leader(), "last");
@@ -282,27 +248,15 @@ class SaturatedLink : public OverdueLeader {
   }
 };
 
-TEST_F(SaturatedLink, WritesSucceedIfOneFollowerRunsThePreviousRelease) {
+TEST_F(SaturatedLink, WritesSucceedIfTheLinksOfTheLeaderAreSaturated) {
   saturate_links_of_member(1);
-  expect_timely_write({5});
-}
-
-// Expected failure: the followers cannot measure the round trip.
-TEST_F(SaturatedLink, WritesSucceedIfTheLeaderRunsThePreviousRelease) {
-  saturate_links_of_member(1);
-  EXPECT_NONFATAL_FAILURE(expect_timely_write({1}), "is_chosen");
-}
-
-// Expected failure: the followers that measure the round trip are no majority.
-TEST_F(SaturatedLink, WritesSucceedIfHalfOfTheFollowersRunThePreviousRelease) {
-  saturate_links_of_member(1);
-  EXPECT_NONFATAL_FAILURE(expect_timely_write({4, 5}), "is_chosen");
+  expect_timely_write();
 }
 
 // Expected failure: every leader admits more entries than its links carry.
 TEST_F(SaturatedLink, WritesSucceedIfAllLinksAreSaturated) {
   partition_network({});
-  EXPECT_NONFATAL_FAILURE(expect_timely_write({}), "is_chosen");
+  EXPECT_NONFATAL_FAILURE(expect_timely_write(), "is_chosen");
 }
 
 }  // namespace
