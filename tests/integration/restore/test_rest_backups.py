@@ -5,6 +5,7 @@ import io
 import json
 import os
 import shlex
+import subprocess
 import time
 
 import pytest
@@ -174,3 +175,14 @@ def test_interrupted_download_replaces_no_file_and_is_not_recorded(create_cluste
     assert list(file.parent.iterdir()) == [file]
     assert inspect_backup(cluster, file)["created_ms"] == backup["created_ms"]
     assert get_backup_time_ms(cluster.start()) == backup["created_ms"]
+
+
+@pytest.mark.parametrize("version_option", ["--http1.0", "--http1.1"])
+def test_curl_downloads_a_backup(create_cluster, tmp_path, version_option):
+    cluster = create_cluster(member_count=1)
+    epoch = create_daemons(cluster, range(3))["epoch"]
+    command = ["curl", "--silent", "--show-error", "--fail", "--noproxy", "*", "--cacert", cluster.ca_file]
+    command += [version_option, "--header", f"Authorization: Bearer {cluster.admin_token}"]
+    command += ["--output", tmp_path / "backup", f"https://127.0.0.1:{cluster.members[0].https_port}/v1/backup"]
+    subprocess.run(command, check=True)
+    assert inspect_backup(cluster, tmp_path / "backup")["epoch"] == epoch
