@@ -25,6 +25,7 @@ class CacheWriter {
   void store_revocations(const pb::Revocations& revocations);
   bool try_raise_mark(EpochNumber epoch, bool is_stale);
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
+  void confirm_mark() { cache_.confirm_mark(); }
 
   // Also reports a write that has blocked for over a second.
   std::string get_error() const;

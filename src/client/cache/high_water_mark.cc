@@ -31,6 +31,7 @@ struct FileContents {
   Record record;
   uint64_t copy_id = 0;  // 0 in a closed file.
   Digest writer_boot_id_hash{};
+  uint64_t was_confirmed = 0;  // The files of release 0.5 end before it.
 };
 
 struct CopyContents {
@@ -138,14 +139,15 @@ void HighWaterMark::load_mark(const std::string& contents) {
   if (has_copy && copy.copy_id == file.copy_id) {
     copy_id_ = copy.copy_id;
     mark_ = decode_mark(copy.record, boot_id_hash_);
-    return;
+  } else {
+    mark_ = decode_mark(file.record, kClosedExactState);
+    // A deferral outlasts a reboot, because the agent must then have been confirmed after the writer's end.
+    const bool is_unproven = file.copy_id != 0 && file.writer_boot_id_hash == boot_id_hash_;
+    if (is_unproven) mark_.kind = Mark::Kind::kLowerBound;
+    // A process of release 0.5 delivered epochs even if it could not change a closed file.
+    if (has_copy && copy.record.epoch > mark_.epoch) mark_ = {copy.record.epoch, Mark::Kind::kLowerBound};
   }
-  mark_ = decode_mark(file.record, kClosedExactState);
-  // A deferral outlasts a reboot, because the agent must then have been confirmed after the writer's end.
-  const bool is_unproven = file.copy_id != 0 && file.writer_boot_id_hash == boot_id_hash_;
-  if (is_unproven) mark_.kind = Mark::Kind::kLowerBound;
-  // A process of release 0.5 delivered epochs even if it could not change a closed file.
-  if (has_copy && copy.record.epoch > mark_.epoch) mark_ = {copy.record.epoch, Mark::Kind::kLowerBound};
+  mark_.was_confirmed = file.was_confirmed == 1;
 }
 
 // The previous process's record must not prove anything once the application sees a later epoch.
@@ -192,7 +194,7 @@ std::string HighWaterMark::get_error() const {
 
 void HighWaterMark::write_file(Mark mark, uint64_t copy_id) const {
   const FileContents contents{encode_mark(mark, copy_id == 0 ? kClosedExactState : boot_id_hash_), copy_id,
-                              boot_id_hash_};
+                              boot_id_hash_, mark.was_confirmed ? 1U : 0U};
   file_->check_result(os::write_within_limit(file_->get_descriptor(), &contents, sizeof(contents), 0), "cannot write ");
 }
 

@@ -21,6 +21,9 @@ struct Mark {
 
   EpochNumber epoch = 0;
   Kind kind = Kind::kLowerBound;
+  // One of those processes held a map that a quorum had confirmed since its start. Until then, the mark may be below
+  // that of an earlier cache which this one has replaced.
+  bool was_confirmed = false;
 
   bool operator==(const Mark&) const = default;
 };

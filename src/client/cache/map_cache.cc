@@ -198,7 +198,7 @@ void MapCache::write_epochs(EpochNumber first_epoch, std::string_view delta_fram
 bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale) {
   const Mark mark = get_mark();
   if (epoch < mark.epoch || (is_stale && mark.kind != Mark::Kind::kExact)) return false;
-  mark_.set_mark({epoch, Mark::Kind::kExact});
+  mark_.set_mark({epoch, Mark::Kind::kExact, mark.was_confirmed});
   return true;
 }
 
@@ -207,8 +207,12 @@ bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool wa
   const bool is_covered =
       mark.kind == Mark::Kind::kExact || (mark.kind == Mark::Kind::kDeferredToAgent && was_confirmed);
   if (epoch < mark.epoch || (is_stale && !is_covered)) return false;
-  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent});
+  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent, mark.was_confirmed});
   return true;
+}
+
+void MapCache::confirm_mark() {
+  if (const Mark mark = get_mark(); !mark.was_confirmed) mark_.set_mark({mark.epoch, mark.kind, true});
 }
 
 std::string MapCache::get_error() const {

@@ -62,6 +62,8 @@ class MapCache {
   // An agent's cache lags what it has published, so after such a deferral only an agent that `was_confirmed` since its
   // own start is trusted.
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
+  // Sets Mark::was_confirmed. Call it once the application has a map that was confirmed since the start.
+  void confirm_mark();
   Mark get_mark() const { return mark_.get_mark(); }
 
   // The last I/O error, until writing is retried; otherwise empty.

@@ -448,6 +448,7 @@ void Subscription::publish_state() {
     attach_reader();
   }
   is_mark_reliable_ = is_mark_reliable();
+  if (cache_ && is_mark_reliable_) cache_->confirm_mark();
   if (notice_state_ != NoticeState::kUnused) {
     const bool was_repeating = std::exchange(notice_state_, get_notice_state()) == NoticeState::kRepeating;
     const bool was_up = std::exchange(daemon_state_, get_daemon_state()).phase == Phase::kUp;

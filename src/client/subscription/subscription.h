@@ -151,9 +151,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   std::function<void()> on_change_ = [] {};
   net::Poller poller_;
   std::unique_ptr<CacheWriter> cache_;
-  // An empty cache may have replaced an earlier one, so it proves nothing.
-  bool is_mark_reliable_ =
-      cache_ && cache_->get_cache().get_mark().kind == Mark::Kind::kExact && cache_->get_cache().get_mark().epoch > 0;
+  bool is_mark_reliable_ = cache_ && cache_->get_cache().get_mark().kind == Mark::Kind::kExact &&
+                           cache_->get_cache().get_mark().was_confirmed;
   const UniqueDescriptor trial_program_ = options_.allows_direct_connection ? open_trial_program() : UniqueDescriptor();
   MapSource source_;
   SourceState state_ = SourceState::kAttaching;
