@@ -189,13 +189,16 @@ Result<pb::WriteSet> plan_finish(const RecordReader& records, const Judgement& j
 
 std::string describe_judgement(const Judgement& judgement) {
   if (!judgement.conflicts.empty()) return describe_conflict(judgement.conflicts.front());
-  if (judgement.is_complete()) return "every daemon that was up has answered, and no fence with a barrier is lost";
+  if (judgement.is_complete())
+    return "every daemon that was up has answered, so no fence that one of them confirmed is lost";
   return describe_incompleteness(judgement) + ", so " + describe_possible_loss(judgement.state);
 }
 
 std::vector<Step> list_next_steps(const Judgement& judgement) {
   std::vector<Step> steps;
-  if (!judgement.conflicts.empty()) steps.push_back(make_cache_step(judgement));
+  // A conflict below the source is of a generation that an earlier restore discarded, so its cache would lose more.
+  if (!judgement.conflicts.empty() && get_highest_conflicting_epoch(judgement) > judgement.state.source_epoch())
+    steps.push_back(make_cache_step(judgement));
   if (judgement.minimum_counters) {
     steps.push_back(make_counters_step(*judgement.minimum_counters));
     return steps;

@@ -7,8 +7,8 @@
 
 // Decides whether a generation may stop restoring, from its records and its subscribers' answers. It does no I/O.
 //
-// A fence whose barrier succeeded was held by every daemon that was up. So if each such daemon has answered with a
-// reliable high-water mark, and the source descends from every answer, the source has the fence.
+// If each daemon that is up in the source has answered with a reliable high-water mark, and the source descends from
+// every answer, the source has every fence that one of those daemons has confirmed to a barrier.
 namespace clustermap::restore {
 
 // The arguments with which another restore starts above every answer.

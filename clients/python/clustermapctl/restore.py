@@ -1,6 +1,7 @@
 """Shows and ends the restoring state of a generation."""
 
 import base64
+import contextlib
 import hashlib
 import json
 import os
@@ -23,6 +24,20 @@ _REMOVED_KEY = base64.b64encode(hashlib.sha256(b"clustermap: removed key").diges
 Command = dict[str, Any]
 
 
+def _print_health(client: Client) -> None:
+    """Without a quorum no member serves the restore's state, but the remedies in health name the next step."""
+    with contextlib.suppress(UnavailableError):
+        print_diagnostic("health is " + "\n".join(views.render_health(client.get_health())))
+
+
+def get_restore(invocation: Invocation) -> Restore:
+    try:
+        return invocation.client.get_restore()
+    except UnavailableError:
+        _print_health(invocation.client)
+        raise
+
+
 def _wait_for_answers(invocation: Invocation) -> Restore:
     """Returns once the restore is complete, or a further answer could not make it complete or reveal a conflict."""
     deadline = time.monotonic() + invocation.options.wait_timeout
@@ -37,6 +52,7 @@ def _wait_for_answers(invocation: Invocation) -> Restore:
                 return status
         except UnavailableError:
             if time.monotonic() >= deadline:
+                _print_health(invocation.client)
                 raise
         if not is_announced:
             print_diagnostic(f"waiting up to {invocation.options.wait_timeout:g} s for the subscribers' answers")
@@ -128,7 +144,7 @@ def render_restore(status: Any) -> list[str]:
 OPERATIONS = [
     Operation(
         "restore status", "Show what a restore waits for, and the next command", "GET /v1/restore", [],
-        lambda invocation: invocation.client.get_restore(), render_restore,
+        get_restore, render_restore,
     ),
     Operation(
         "restore finish", "End a restore, so that the subscribers receive the restored map", "POST /v1/restore/finish",

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "base/generation.h"
 #include "gateway/routes/routes.h"
 
 namespace clustermap::gateway {
@@ -67,6 +68,9 @@ class BarrierCollector final : public RelayQueries::Collector {
 
   // Returns an empty string if the barrier is reached.
   std::string find_obstacle() {
+    // Daemons that the restored map lacks or shows as down may still serve, and another restore may replace this one.
+    if (is_restoring(services_.replica.get_state().records))
+      return "the cluster feeds no subscriber until `clustermapctl restore finish`";
     if (barrier_.has_pending_daemons()) {
       return fmt::format("{} up daemons did not confirm it", barrier_.list_pending_daemons().size());
     }

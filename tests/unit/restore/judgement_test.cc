@@ -155,6 +155,12 @@ TEST_F(JudgementTest, AConflictNamesTheHostWithTheNewestWholeMapUntilItIsDiscard
   EXPECT_TRUE(finish_restore({.discarded_epoch = 1110, .incomplete_outcome = loss}));
 }
 
+TEST_F(JudgementTest, AConflictBelowTheSourceAsksForNoOtherRestore) {
+  confirm_all_daemons();
+  add_answer(make_generation(10), 105);
+  EXPECT_THAT(get_next_command(), HasSubstr("restore finish --discard-through 105"));
+}
+
 TEST_F(JudgementTest, DiscardingAnAnswerDoesNotPermitARepeatedCounter) {
   const FinishRequest request{.discarded_epoch = 9999, .incomplete_outcome = pb::RestoreState::LOSS_ACCEPTED};
   const auto expect_option = [&](const std::string& option) {
