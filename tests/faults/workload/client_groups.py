@@ -26,6 +26,10 @@ class ClientGroup(contextlib.ExitStack):
         self.context = Context(config_file, Recorder(self.enter_context(history_file.open("x"))))
         self._background_threads = self.enter_context(ThreadGroup())
 
+    def retry_unauthenticated_writes(self):
+        """A token is invalid from a restore until it gets its secret again."""
+        self.context.retried_statuses += (401,)
+
     def add_member(self, member_id, address):
         self.context.addresses[member_id] = address
         self.context.member_ids += (member_id,)

@@ -42,6 +42,7 @@ class Context:
         self.token = (config_file.parent / config["token_file"]).read_text().strip()
         self.addresses = dict(enumerate(config["members"], 1))
         self.member_ids = tuple(self.addresses)
+        self.retried_statuses = (0, 429, 503, 504)
         self._cluster_id = config["cluster_id"]
         self._ca_file = config_file.parent / config["ca_file"]
         self._tls_context = ssl.create_default_context(cafile=self._ca_file)
@@ -85,15 +86,12 @@ class Context:
         return wait_until(try_read, f"a current answer to {target} from member {member_id or 'any'}")
 
     def resolve_request(self, method, target, body=None):
-        """Repeats a write, with one request id, until it is applied, rejected or refused as not retryable.
-
-        A token is invalid from a restore until it gets its secret again.
-        """
+        """Repeats a write, with one request id, until it is applied, rejected or refused as not retryable."""
         request_id = f"setup-{secrets.token_hex(8)}"
 
         def try_request():
             http_status, answer = self.send_request(self.choose_member(), method, target, body, request_id)
-            return http_status not in (0, 401, 429, 503, 504) and answer
+            return http_status not in self.retried_statuses and answer
 
         return wait_until(try_request, f"the outcome of {method} {target}", 120)
 

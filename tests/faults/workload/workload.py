@@ -160,6 +160,11 @@ class PacingWorkload(Workload):
 class RestoreWorkload(Workload):
     """Omits the clients that depend on their earlier commands, and adds records that no command overwrites."""
 
+    def start_clients(self):
+        for group in (self, self._probes):
+            group.retry_unauthenticated_writes()
+        super().start_clients()
+
     def record_final_state(self):
         self._stop_writers()
         self._background_threads.stop_threads()
