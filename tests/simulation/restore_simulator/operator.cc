@@ -68,6 +68,7 @@ void Operator::gather_inputs() {
   // The operator has copied these to the restoring machine.
   for (Input& input : std::span(evidence_.inputs).subspan(own_input_count))
     input.change_time_ms = world_.now_ms + clock_offset_ms_;
+  has_wrong_file_times_ = clock_offset_ms_ != 0 && evidence_.inputs.size() > own_input_count;
 }
 
 void Operator::resolve_error(const Error& error) {
@@ -164,6 +165,11 @@ pb::PositionReport Operator::collect_answers() {
     pb::PositionReport::Answer answer;
     *answer.mutable_position() =
         feed::make_position({.epoch = daemon.cache.epoch, .hash = daemon.cache.hash, .records = daemon.cache.records});
+    if (daemon.high_water_mark > daemon.cache.epoch) {
+      ++statistics_["answered with only a high-water mark"];
+      answer.mutable_position()->set_epoch(daemon.high_water_mark);
+      answer.mutable_position()->clear_hash();
+    }
     answer.set_subscriber(std::to_string(id));
     answer.set_is_unknown(!world_.get_state().records.find_record(map::make_daemon_key(id)));
     if (daemon.has_reliable_mark && !answer.is_unknown()) table.add_reliable_daemon(id);
@@ -176,8 +182,9 @@ pb::PositionReport Operator::collect_answers() {
 }
 
 bool Operator::try_prepare_repetition(const restore::Judgement& judgement) {
-  // The caches of two generations may each conflict with the other.
-  const bool takes_cache = !judgement.conflicts.empty() && cache_repetition_count_++ < 2 && world_.draw_chance(80);
+  // It has no limit of its own, so steps that form a cycle exceed kMaxAttemptCount.
+  const bool takes_cache = restore::list_next_steps(judgement).front().command.find("--cache") != std::string::npos &&
+                           !judgement.conflicts.front().position().hash().empty() && world_.draw_chance(80);
   if (!takes_cache && !judgement.minimum_counters) return false;
   evidence_ = {};
   add_directory(world_.directories[environment_.member_id]);

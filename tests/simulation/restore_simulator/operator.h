@@ -17,7 +17,7 @@ class Operator {
   // Returns false if it abandons the restore before its finish.
   bool restore_cluster();
 
-  bool has_wrong_clock() const { return clock_offset_ms_ != 0; }
+  bool has_wrong_clock() const { return clock_offset_ms_ != 0 || has_wrong_file_times_; }
   // These describe a finished restore.
   const pb::RestoreState& get_outcome() const { return outcome_; }
   bool has_applied_unchosen_entry() const { return has_applied_unchosen_entry_; }
@@ -38,11 +38,11 @@ class Operator {
   World& world_;
   Statistics& statistics_;
   int64_t clock_offset_ms_ = 0;
+  bool has_wrong_file_times_ = false;  // The copied inputs keep them after the clock is corrected.
   restore::Evidence evidence_;
   restore::Decisions decisions_;
   restore::Environment environment_;
   std::set<DaemonId> answering_ids_, awaited_daemon_ids_;
-  int cache_repetition_count_ = 0;
   bool has_applied_unchosen_entry_ = false;
   std::set<std::string> seen_generations_;
   pb::RestoreState outcome_;

@@ -128,7 +128,7 @@ bool World::try_feed_daemon(Daemon& daemon) const {
       !check_generation_order(read_generation(daemon.cache.records), read_generation(state.records)) ||
       (state.epoch == daemon.cache.epoch && state.hash != daemon.cache.hash))
     return false;
-  daemon.cache = {state.epoch, state.hash, state.records};
+  daemon.previous_cache = std::exchange(daemon.cache, {state.epoch, state.hash, state.records});
   daemon.cache.records.copy_section(Section::kSystem, {});
   daemon.high_water_mark = state.epoch;
   daemon.has_reliable_mark = true;
@@ -286,7 +286,7 @@ void World::inject_daemon_fault() {
   const auto id = static_cast<DaemonId>(draw_below(daemons.size() + 1));
   const bool is_known = daemons.contains(id);
   if (!is_known || !daemons[id].is_connected) return set_daemon_state(id, /*is_up=*/true);
-  switch (draw_below(4)) {
+  switch (draw_below(5)) {
     case 0:
       return set_daemon_state(id, /*is_up=*/false);
     case 1:
@@ -294,6 +294,10 @@ void World::inject_daemon_fault() {
       return;
     case 2:
       daemons[id] = {};
+      return;
+    case 3:
+      // Its map files are corrupt or lag, and its high-water mark stays.
+      daemons[id].cache = draw_chance(50) ? State() : daemons[id].previous_cache;
       return;
     default:
       // Its disk returns to a snapshot, so it cannot prove its high-water mark.

@@ -29,6 +29,7 @@ struct MemberDirectory {
 
 struct Daemon {
   State cache{};  // Has only the published sections. Its epoch is 0 if the cache is lost.
+  State previous_cache{};
   EpochNumber high_water_mark = 0;
   bool has_reliable_mark = false;
   bool is_connected = true;
