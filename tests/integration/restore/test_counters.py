@@ -40,6 +40,19 @@ def test_repeated_restores_follow_the_clock(cluster, tmp_path, keeps_side_files)
             save_backup(cluster, tmp_path / "b")
 
 
+def test_source_that_is_ahead_of_the_clock_gives_other_pool_ids_each_time(cluster, tmp_path):
+    for name in ("first", "second"):
+        restore_cluster(cluster, "--file", save_backup(cluster, tmp_path / name))
+    source = ["--file", save_backup(cluster, tmp_path / "ahead")]
+    pool_ids = []
+    for _ in range(2):
+        pool_ids.append(create_pool(cluster, "volumes")["id"])
+        time.sleep(0.5)
+        erase_member(cluster.members[0])
+        restore_cluster(cluster, *source)
+    assert pool_ids[0] < pool_ids[1] < create_pool(cluster, "volumes")["id"]
+
+
 @pytest.mark.parametrize("evidence", ["side_file", "backup", "cache"])
 def test_any_file_of_a_generation_with_a_later_clock_raises_every_counter(cluster, tmp_path, evidence):
     source = ["--file", save_backup(cluster, tmp_path / "backup"), "--source", tmp_path / "backup"]

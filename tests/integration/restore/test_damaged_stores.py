@@ -48,7 +48,20 @@ def test_damaged_store_needs_a_covering_input_or_a_decision(create_cluster, tmp_
     assert {file: file.read_bytes() for file in store_directory.iterdir()} == expected_files
 
 
-def test_store_that_a_start_created_on_an_empty_disk_does_not_stop_the_restore(create_cluster, tmp_path):
+def truncate_new_store(store_directory):
+    """Leaves what a process has written before it adds the column families."""
+    manifest = next(store_directory.glob("MANIFEST-*"))
+    for file in set(store_directory.iterdir()) - {manifest, store_directory / "CURRENT"}:
+        file.unlink()
+    # Each record has a header of 7 bytes, with the payload's size at offset 4.
+    contents, end_offset = manifest.read_bytes(), 0
+    for _ in range(3):
+        end_offset += 7 + int.from_bytes(contents[end_offset + 4:end_offset + 6], "little")
+    manifest.write_bytes(contents[:end_offset])
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_store_created_on_an_empty_disk_does_not_stop_the_restore(create_cluster, tmp_path, is_interrupted):
     cluster = create_cluster(member_count=3)
     member = cluster.members[0]
     cluster.apply_command(FENCE)
@@ -57,6 +70,9 @@ def test_store_that_a_start_created_on_an_empty_disk_does_not_stop_the_restore(c
     erase_member(member, keeps_side_files=True)
     member.start()
     wait_for_warning(member, "disk_suspect")
+    if is_interrupted:
+        member.kill()
+        truncate_new_store(member.data_directory / "store")
     restore_cluster(cluster, "--file", backup_file, kept_members=[member])
     assert len(list_items(cluster, "blocklist")) == 1
 

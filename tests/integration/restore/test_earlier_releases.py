@@ -2,11 +2,13 @@
 
 import pytest
 
+from harness.agents import create_key_file
 from harness.fixtures import extract_fixture, replace_cluster_id
 from harness.load import list_items
-from harness.restores import restore_cluster, run_restore
-from harness.upgrades import contains_fields
-from integration.restore.support import FENCE, create_pool, list_values
+from harness.releases import OLD_PROGRAM, requires_release
+from harness.restores import restore_cluster, run_restore, save_backup
+from harness.upgrades import contains_fields, replace_program, switch_module
+from integration.restore.support import FENCE, create_pool, list_values, write_cache
 
 ARCHIVES = ["backup-and-cache-v1", *(f"member-backup-and-cache-v{minor}" for minor in range(2, 6))]
 STAGES = ["original", "restored-once", "restored-twice"]
@@ -67,3 +69,23 @@ def test_named_store_is_restored_with_the_denied_keys_of_all_others(create_clust
     assert {str(number) * 64 for number in (1, 2, 3)} <= set(list_values(cluster, "revocations", "subject"))
     for secret in (expected["admin_token"], *expected["tokens"].values()):
         assert cluster.members[0].get("/v1/pools", token=secret).status == 401
+
+
+@requires_release
+def test_cache_from_after_the_finalization_restores_with_a_backup_from_before(create_cluster, tmp_path):
+    cluster = create_cluster(OLD_PROGRAM, member_count=1)
+    (member,) = cluster.members
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    replace_program(member, "clustermapd")
+    switch_module(member)
+    create_pool(cluster, "later")
+    grant = {"type": "client.grant", "name": "restricted", "pools": {"later": "rw"}, "sections": ["topology"]}
+    cluster.apply_command(grant | {"public_keys": [create_key_file(tmp_path / "key.pem")]})
+    write_cache(cluster, tmp_path / "cache")
+    expected_clients = list_items(member, "/v1/clients")
+
+    restore_cluster(cluster, "--file", backup_file, "--cache", tmp_path / "cache", "--source", tmp_path / "cache")
+    assert list_items(member, "/v1/clients") == expected_clients
+    assert list_values(cluster, "clients?pool=later", "name") == ["restricted"]
+    assert not member.get("/v1/upgrade").json["pending"]
+    cluster.apply_command(FENCE)

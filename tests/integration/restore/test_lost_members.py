@@ -1,5 +1,6 @@
 """The loss of a majority's disks, and the members of the generation that a restore starts."""
 
+import json
 import os
 import shutil
 import signal
@@ -11,8 +12,11 @@ import pytest
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons, list_daemon_ids, read_replica_status, wait_for_warning
-from harness.restores import erase_member, restore_cluster, run_restore, save_backup
-from integration.restore.support import FENCE, copy_directory, list_items, list_values, wait_for_recorded_revocation
+from harness.restores import erase_member, finish_restore, restore_cluster, run_restore, save_backup
+from harness.upgrades import transfer_leadership
+from integration.restore.support import (
+    FENCE, SHIFT_LIBRARY, copy_directory, list_items, list_values, wait_for_recorded_revocation,
+)
 
 
 @pytest.mark.parametrize("erased_names", [["data"], ["data", "progress.bin", "members.bin"]])
@@ -46,7 +50,7 @@ def test_majority_that_lost_its_disks_takes_no_write_until_a_restore(cluster, er
     assert cluster.apply_command(FENCE)["epoch"] > lost_epoch
 
 
-def test_health_names_the_cause_when_no_member_has_records(create_cluster):
+def test_health_names_the_cause_when_no_member_has_records(create_cluster, tmp_path):
     def wait_for_critical_warning(code):
         for member in cluster.members:
             member.start()
@@ -58,10 +62,16 @@ def test_health_names_the_cause_when_no_member_has_records(create_cluster):
 
     cluster = create_cluster(member_count=3)
     tool = Clustermapctl(cluster)
+    backup_file = save_backup(cluster, tmp_path / "backup")
     cluster.kill_nodes()
     for member in cluster.members:
         shutil.rmtree(member.data_directory)
     wait_for_critical_warning("data_lost")
+
+    # A restore on every member, instead of on one, starts three generations, and all members join the last.
+    summaries = [json.loads(run_restore(member, "--file", backup_file).stdout) for member in cluster.members]
+    cluster.start()
+    assert [member.get_status()["generation"] for member in cluster.members] == [summaries[-1]["generation"]] * 3
 
 
 def test_cluster_recovers_when_an_unmounted_disk_comes_back(create_cluster):
@@ -166,3 +176,45 @@ def test_member_that_missed_the_restore_keeps_its_data_to_itself(create_cluster,
     assert pages[0]["items"] == pages[1]["items"] and list_daemon_ids(empty) == [0]
     status = read_replica_status(old)
     assert not status.quorum and status.metrics["store_retained_epochs"] == old_epoch
+
+
+@pytest.mark.parametrize("cause", ["fast_clock", "slow_clock", "elections"])
+def test_restore_supersedes_a_generation_whose_ballots_are_ahead_of_the_clock(create_cluster, monkeypatch, cause):
+    cluster = create_cluster(member_count=3)
+    empty, restored, old = cluster.members
+
+    def restore_with_clock(erased_members, shift_seconds, *options):
+        cluster.kill_nodes()
+        for member in erased_members:
+            erase_member(member)
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(SHIFT_LIBRARY))
+            patch.setenv("CLOCK_SHIFT_SECONDS", str(shift_seconds))
+            run_restore(restored, "--file", backup_file, *options)
+
+    backup_file = save_backup(cluster, cluster.directory / "first.backup")
+    restore_with_clock(cluster.members, 7200 if cause == "fast_clock" else 0)
+    cluster.start()
+    finish_restore(cluster)
+    for member in cluster.members * (7 if cause == "elections" else 0):
+        transfer_leadership(member)
+    if cause != "slow_clock":
+        backup_file = save_backup(cluster, cluster.directory / "second.backup")
+    cluster.apply_command(FENCE, request_id="abandoned-request")
+    last_epoch, _ = cluster.wait_for_convergence()
+    if cause == "slow_clock":
+        restore_with_clock([empty, restored], -7200, "--min-epoch", last_epoch)
+    else:
+        restore_with_clock([empty, restored], 0)
+    old.start()
+    empty.start()
+
+    def has_abandoned_command():
+        return any(b"abandoned-request" in file.read_bytes() for file in empty.data_directory.glob("store/*.log"))
+
+    wait_until(has_abandoned_command, "a command of the old generation in the write-ahead log")
+    restored.start()
+    cluster.wait_for_leader([empty, restored], timeout_s=30)
+    assert list_items(cluster, "blocklist") == []
+    assert restored.send_command(FENCE).status == 200
+    wait_for_warning(old, "generation_conflict")
