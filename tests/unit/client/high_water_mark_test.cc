@@ -53,6 +53,16 @@ TEST_F(HighWaterMarkDeathTest, CopySurvivesACrashButNoCleanExit) {
   EXPECT_EQ(open_mark("mark", "next boot").get_mark(), (Mark{7, kExact}));
 }
 
+TEST_F(HighWaterMarkDeathTest, ConfirmationSurvivesACrashAndACleanExit) {
+  const Mark expected{7, kExact, /*was_confirmed=*/true};
+  crash_after_update("mark", [&](HighWaterMark& mark) {
+    mark.set_mark(expected);
+    mark.flush_update();
+  });
+  EXPECT_EQ(open_mark("mark").get_mark(), expected);
+  EXPECT_EQ(open_mark("mark", "next boot").get_mark(), expected);
+}
+
 TEST_F(HighWaterMarkDeathTest, CopyHasTheUpdatesThatTheFileLacks) {
   crash_after_update("mark", [](HighWaterMark& mark) { mark.set_mark({7, kExact}); });
   crash_after_update("mark", [](HighWaterMark&) {});

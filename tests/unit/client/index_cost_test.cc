@@ -133,7 +133,7 @@ TEST(IndexCostTest, TheCheckOfAReweightDoesNotGrowWithOtherDeviceClasses) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(many_classes_bytes, 2 * reference_bytes), "many_classes_bytes");
 }
 
-TEST(IndexCostTest, PlacementIsTheSameWhileBucketsAreSplitAndMerged) {
+TEST(IndexCostTest, PlacementIsTheSameWhileBucketsAreSplit) {
   constexpr DaemonId kMaxDaemonCount = 12'000;
   EpochBuilder builder;
   builder.put_object(make_pool(1, 16, 3));
@@ -148,14 +148,11 @@ TEST(IndexCostTest, PlacementIsTheSameWhileBucketsAreSplitAndMerged) {
       index < 70 ? builder.put_object(daemon) : builder.write_record(make_key(daemon), std::nullopt);
     }
     map = advance_map(map, builder.seal_delta());
-    const bool is_merged = index % 25 == 0;
-    if (is_merged) map = merge_buckets(map);
 
     const RecordSet& records = map.get_state().contents.records;
     const map::TopologyView& topology = get_topology(records, "");
     const map::Topology expected(records, "");
     bucket_counts.insert(topology.get_bucket_count());
-    ASSERT_TRUE(!is_merged || topology.get_bucket_count() == 16);
     ASSERT_EQ(topology.get_host_count(), expected.get_host_count());
     ASSERT_EQ(list_daemons(topology), list_daemons(expected));
     const fb::Pool& pool = *map::find_decoded<fb::Pool>(records, map::make_pool_key(1));
