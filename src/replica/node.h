@@ -1,11 +1,9 @@
 #pragma once
 
-#include "replica/claim_judge.h"
-#include "replica/command_runner.h"
-#include "replica/forwarder.h"
 #include "replica/generation_guard.h"
-#include "replica/leader.h"
-#include "replica/seal_announcer.h"
+#include "replica/history_trimmer.h"
+#include "replica/publication.h"
+#include "replica/result_reporter.h"
 #include "replica/segment_fragments.h"
 #include "replica/snapshot_exchange.h"
 #include "store/log_store.h"
@@ -25,8 +23,8 @@ struct NodeOptions {
   std::optional<pb::GenerationStamp> adopted_stamp{};  // See GenerationGuard.
 };
 
-// One replica without its I/O: Paxos, result agreement, sealing, forwarding, read barriers, snapshots and trimming.
-// The server and the simulator both run it. Not thread-safe.
+// One replica without its I/O. It drives the Paxos core: it passes each input to the part that handles it, and carries
+// out the core's effects in the order that safety needs. The server and the simulator both run it. Not thread-safe.
 // The owner calls any number of input methods and then flush_effects(), from which all handlers are called.
 // Every method, and the constructor, may throw store::StoreError, after which the Node must be destroyed.
 class Node {
@@ -41,7 +39,7 @@ class Node {
   void handle_peer_message(MemberId sender_id, pb::PeerMessage message);
   void handle_partial_message(MemberId sender_id);
   void handle_peer_disconnection(MemberId peer_id);
-  void handle_write_progress(const store::WriteProgress& progress);
+  void handle_write_progress(const store::WriteProgress& progress) { syncs_.handle_progress(progress); }
   void handle_worker_result(pb::InvocationResult result);
   void handle_worker_loss(bool is_fault) { command_runner_.handle_worker_loss(is_fault); }
   // The database takes no more writes. From now on this Node does not vote and serves only what it has published.
@@ -52,12 +50,13 @@ class Node {
     forwarder_.add_submission(std::move(submit), std::move(on_reply));
   }
   void wait_for_read_barrier(Stage stage, paxos::Urgency urgency, BarrierHandler handler) {
-    (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_)
-        .add_barrier(urgency, std::move(handler));
+    publication_.get_announcer(stage).add_barrier(urgency, std::move(handler));
   }
   // Ignored unless this member leads.
   void record_daemon_delays(PublicationLimiter::SourceId source_id, pb::DaemonDelays delays) {
-    if (leader_) leader_->get_publication_limiter().record_delays(source_id, std::move(delays), context_.now);
+    if (Leader* leader = leadership_.find_leader()) {
+      leader->get_publication_limiter().record_delays(source_id, std::move(delays), context_.now);
+    }
   }
   Status transfer_leadership() { return core_->transfer_leadership(); }
   // These have the contracts of the ClaimJudge methods of the same names.
@@ -73,10 +72,12 @@ class Node {
   // The time until a publication, or this leader's paced entry or commit notification, is due.
   std::optional<Duration> get_flush_delay() const;
   // True until a member whose disk was suspect has caught up. Such a member must serve no records and no history.
-  bool is_suspect() const { return needs_catch_up_ || core_->is_suspect(); }
+  bool is_suspect() const { return publication_.is_suspect(); }
   // The published state is current, as far as this member can know without a read barrier.
-  bool has_quorum() const;
-  CommandIndex get_synced_command_index() const { return synced_seal_announcer_.get_command_index(); }
+  bool has_quorum() const { return publication_.has_quorum(); }
+  CommandIndex get_synced_command_index() const {
+    return publication_.get_announcer(Stage::kSynced).get_command_index();
+  }
   MemberId get_leader_id() const { return storage_failure_ ? 0 : core_->get_leader_id(); }
   bool is_reachable(MemberId member_id) const { return context_.is_reachable(member_id); }
   Duration get_slow_disk_margin() const { return context_.slow_disk_margin; }
@@ -86,14 +87,15 @@ class Node {
   uint64_t get_access_version() const { return access_version_; }
   pb::ReplicaStatus get_status() const;
   const EpochState& get_published_state(Stage stage = Stage::kSynced) const {
-    return (stage == Stage::kChosen ? chosen_seal_announcer_ : synced_seal_announcer_).get_state();
+    return publication_.get_announcer(stage).get_state();
   }
   // Stage::kChosen does not wait for the disk.
-  bool is_sync_overdue() const { return synced_seal_announcer_.get_time_until_overdue() <= Duration(); }
+  bool is_sync_overdue() const { return publication_.is_sync_overdue(); }
   // As SealAnnouncer::set_recovered_state(), for Stage::kChosen. Call it before the first flush.
-  void set_recovered_state(EpochState state) { chosen_seal_announcer_.set_recovered_state(std::move(state)); }
-  // See store::Retention. It expires unless it is repeated.
-  void set_oldest_needed_epoch(EpochNumber epoch);
+  void set_recovered_state(EpochState state) {
+    publication_.get_announcer(Stage::kChosen).set_recovered_state(std::move(state));
+  }
+  void set_oldest_needed_epoch(EpochNumber epoch) { trimmer_.set_oldest_needed_epoch(epoch); }
   const store::StateStore& get_store() const { return store_; }
   // The owner passes every peer message through it before handle_peer_message().
   GenerationGuard& get_generation_guard() { return generation_guard_; }
@@ -104,23 +106,13 @@ class Node {
 
  private:
   std::unique_ptr<paxos::Core> start_core();
-  void handle_forward(MemberId origin_id, pb::Forward forward);
-  // As RequestLookup::Handler.
-  void admit_forward(MemberId origin_id, pb::Forward forward, const RecordedResults* results);
-  void check_request_lookups();
-  void send_forward_reply(MemberId origin_id, pb::ForwardReply reply);
   void install_snapshot(store::TransferReceiver::Completion completion);
 
-  void update_leader();
-  void reset_leader();
   bool lacks_request_ids() const { return store_.get_history().lacks_request_ids(); }
-  void transfer_to_complete_member();
-  bool is_publication_backlogged() const;
   void handle_paxos_message(MemberId sender_id, pb::PaxosMessage message);
-  void propose_entries();
+  void propose_entries(Leader& leader);
   void handle_core_effects();
   void judge_claims();
-  void confirm_barriers(const paxos::Effects& effects);
   void write_log(const paxos::Write& write);
   void drop_truncated_commands();
   void add_accepted_entries();
@@ -128,17 +120,8 @@ class Node {
   void send_messages(std::vector<paxos::OutgoingMessage>& messages);
   // Sends `messages` as soon as the answers to the entry's commands have left.
   void apply_chosen_entry(const pb::PaxosEntry& entry, std::vector<paxos::OutgoingMessage>& messages);
-  void add_sealed_state(const std::shared_ptr<const pb::StateUpdate>& update);
-  void publish_chosen_states();
-  void publish_states();
   void execute_commands();
-  void verify_tentative_entries();
-  void report_results();
-  void update_quorum();
   void send_member_status();
-  // For MemberStatus::syncs_during_download.
-  void probe_disk();
-  void start_trimming();
   void submit_writes();
 
   pb::MemberStatus make_member_status() const;
@@ -160,58 +143,29 @@ class Node {
   ClaimJudge claim_judge_{context_, buffer_};
   CommandRunner command_runner_;
   Forwarder forwarder_;
-  SealAnnouncer chosen_seal_announcer_{context_, Stage::kChosen};
-  SealAnnouncer synced_seal_announcer_{context_, Stage::kSynced};
   SnapshotExchange snapshots_;
   SegmentSplitter segment_splitter_;
   SegmentAssembler segment_assembler_;
-  std::optional<Leader> leader_;
-  RequestLookup request_lookup_{context_, std::bind_front(&Node::admit_forward, this)};
+  SyncTracker syncs_{context_, buffer_};
+  Publication publication_{context_, buffer_, syncs_, claim_judge_};
+  Leadership leadership_{context_, command_runner_, forwarder_};
+  ResultReporter result_reporter_{context_, command_runner_, leadership_};
+  HistoryTrimmer trimmer_{context_, store_.get_history(), [this] { is_state_changed_ = true; }};
 
-  struct UnsyncedWrite {
-    uint64_t batch_sequence;
-    paxos::WriteSequence core_sequence;
-    Duration write_time;
-  };
-  std::deque<UnsyncedWrite> unsynced_writes_;
-  uint64_t synced_sequence_ = 0;
-  Duration sync_time_ = paxos::kDistantPast;
-  std::array<Duration, 2> log_sync_durations_{};  // The latest one is last.
-  Duration next_disk_probe_time_{};
   bool is_state_changed_ = false;
   uint64_t access_version_ = 0;
   std::optional<std::string> storage_failure_;
   paxos::LogIndex released_index_ = 0;
-  paxos::EntryPointer
-      last_accepted_entry_;  // The last Commands entry that the sequencer has seen, unless it is chosen.
-
-  std::optional<paxos::ReadTicket> delayed_read_ticket_;  // Confirmed while ClaimJudge::delays_service().
-  bool needs_catch_up_;
-  std::optional<uint64_t> quorum_seal_count_;  // The seal count at the time when the core gained its quorum.
+  // The last Commands entry that the sequencer has seen, unless it is chosen.
+  paxos::EntryPointer last_accepted_entry_;
   Duration last_leader_time_{};
-  paxos::Ballot ballot_ = 0;
-  paxos::Ballot elected_ballot_ = 0;
-  // The latest ballot in which this process was elected, and its last renewal.
-  paxos::Ballot first_led_ballot_ = 0;
-  paxos::Ballot last_led_ballot_ = 0;
-  std::map<uint64_t, uint64_t> last_attempts_;  // Of each forwarding session, in those ballots.
-  CommandIndex index_at_last_status_ = 0;
-  Duration report_time_{};  // When no result was last left to report.
-  Duration mismatch_time_ = paxos::kDistantPast;
-
   bool announced_quorum_ = false;
   Duration next_status_time_{};
-  Duration next_trim_time_{};
-  Duration next_transfer_time_{};
-  EpochNumber oldest_needed_epoch_ = 0;  // Until the first request after a start, any epoch may be needed.
-  Duration needed_epoch_time_ = context_.now;
 
   struct Counters {
     uint64_t applied_commands = 0;
     uint64_t rejected_commands = 0;
     uint64_t faulted_commands = 0;
-    uint64_t ballot_changes = 0;
-    uint64_t ballot_renewals = 0;
     uint64_t installed_snapshots = 0;
   } counters_;
 };

@@ -9,7 +9,6 @@ namespace clustermap::replica {
 namespace {
 
 constexpr Duration kSlowDiskDelay = std::chrono::milliseconds(500);
-constexpr Duration kMaxSyncAge = std::chrono::seconds(2);
 
 void add_member_warnings(pb::ReplicaStatus& status) {
   bool offers_other_module = false;
@@ -52,10 +51,10 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_has_start_permit(store_.get_installed_epoch() == 0 && host_.has_start_permit());
   status.set_key_sha256(host_.get_key_sha256());
   status.set_lacks_request_ids(lacks_request_ids());
-  status.set_syncs_during_download(snapshots_.is_receiving() && context_.now - sync_time_ < kMaxSyncAge);
-  status.set_steady_sync_ms(std::ranges::min(log_sync_durations_) / std::chrono::milliseconds(1));
+  status.set_syncs_during_download(snapshots_.is_receiving() && syncs_.has_synced_recently());
+  status.set_steady_sync_ms(syncs_.get_steady_sync_duration() / std::chrono::milliseconds(1));
   status.set_is_listening(core_->is_listening());
-  status.set_executes_commands(quorum_seal_count_.has_value());
+  status.set_executes_commands(publication_.has_log_quorum());
   if (storage_failure_ || role == paxos::State::kHalted) {
     status.set_state("failed");
   } else if (core_->get_leader_id() == options_.member_id) {
@@ -208,8 +207,7 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
     add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");
   }
   // While a majority's disks stall, no epoch is sealed and only the log waits.
-  const Duration log_delay = unsynced_writes_.empty() ? Duration() : context_.now - unsynced_writes_.front().write_time;
-  const Duration sync_delay = std::max(log_delay, synced_seal_announcer_.get_delay());
+  const Duration sync_delay = std::max(syncs_.get_log_delay(), publication_.get_announcer(Stage::kSynced).get_delay());
   if (sync_delay >= kSlowDiskDelay && !storage_failure_) {
     add_warning(status, "slow_disk",
                 fmt::format("a write has waited {} ms for fsync", sync_delay / std::chrono::milliseconds(1)),
@@ -232,8 +230,8 @@ void Node::add_metrics(pb::ReplicaStatus& status) const {
   set_metric("replica_rejected_commands_total", counters_.rejected_commands);
   set_metric("replica_faulted_commands_total", counters_.faulted_commands);
   set_metric("replica_divergent_results_total", command_runner_.get_divergence_count());
-  set_metric("replica_ballot_changes_total", counters_.ballot_changes);
-  set_metric("replica_ballot_renewals_total", counters_.ballot_renewals);
+  set_metric("replica_ballot_changes_total", leadership_.get_ballot_change_count());
+  set_metric("replica_ballot_renewals_total", leadership_.get_ballot_renewal_count());
   set_metric("replica_installed_snapshots_total", counters_.installed_snapshots);
   set_metric("replica_installed_command_index", sequencer_.get_installed_index());
   set_metric("replica_unresolved_commands", sequencer_.get_accepted_index() - sequencer_.get_installed_index());
