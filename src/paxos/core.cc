@@ -184,13 +184,13 @@ void Core::start_election() {
 }
 
 void Core::renew_ballot() {
-  if (get_state() == State::kLeader) start_phase_one();
+  if (const auto* leader = std::get_if<Leader>(&state_)) start_phase_one(leader->list_reply_times());
 }
 
-void Core::start_phase_one() {
+void Core::start_phase_one(std::map<MemberId, Duration> reply_times) {
   const uint64_t round = get_ballot() / (kMaxMemberId + 1) + 1;
   context_.acceptor.raise_promise(round * (kMaxMemberId + 1) + context_.member_id);
-  state_.emplace<Candidate>(context_);
+  state_.emplace<Candidate>(context_, std::move(reply_times));
 }
 
 void Core::advance_time(Duration elapsed_time) {

@@ -146,7 +146,7 @@ class Core {
   void answer_recover(MemberId sender_id, uint64_t nonce);
   void answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message);
   void start_election();
-  void start_phase_one();
+  void start_phase_one(std::map<MemberId, Duration> reply_times = {});
   // There is no leader, or this member is in phase 1 of a renewal.
   bool lacks_active_leader() const { return get_leader_id() == 0 || get_state() == State::kCandidate; }
   void restart_recovery();

@@ -50,7 +50,9 @@ class PhaseOneTimer {
 // are; it fails when a majority stops answering, or when this member's disk cannot take their logs.
 class Candidate {
  public:
-  explicit Candidate(Context& context) : context_(context), start_time_(context.now) {}
+  // A leader that renews its ballot passes its `reply_times`, so that the renewal does not postpone its step-down.
+  Candidate(Context& context, std::map<MemberId, Duration> reply_times)
+      : context_(context), start_time_(context.now), reply_times_(std::move(reply_times)) {}
 
   void send_requests();
   void handle_promise(MemberId sender_id, const pb::PaxosMessage& message);

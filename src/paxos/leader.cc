@@ -383,6 +383,13 @@ void Leader::send_messages() {
   advance_transfer();
 }
 
+std::map<MemberId, Duration> Leader::list_reply_times() const {
+  std::map<MemberId, Duration> reply_times;
+  for (const auto& [follower_id, progress] : followers_)
+    reply_times[follower_id] = std::max(progress.reply_time, start_time_);
+  return reply_times;
+}
+
 bool Leader::must_step_down() const {
   if (is_removed() && !transfer_) return true;
   return !context_.is_recent(start_time_) && !has_responsive_majority(context_.get_configuration());

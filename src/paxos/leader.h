@@ -33,6 +33,8 @@ class Leader {
   void send_messages();
   // A majority has stopped answering, or this member has been removed.
   bool must_step_down() const;
+  // When each follower last answered. No time precedes the start of this leader.
+  std::map<MemberId, Duration> list_reply_times() const;
   std::optional<Duration> get_notice_time() const { return notice_time_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
 

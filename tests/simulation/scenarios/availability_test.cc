@@ -8,6 +8,10 @@ namespace {
 class Availability : public Scenario {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Availability, testing::Range(0, 4));
 
+// For scenarios whose outcome depends on the phase of the heartbeats.
+class Elections : public Scenario {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Elections, testing::Range(0, 200));
+
 TEST_P(Availability, SlowWorkerDoesNotDelayTheRejectionOfADivergentCommand) {
   followers[0]->stall_worker(10s);
   const auto& request = client.submit_command(*leader, make_map_command(kNondeterministicCommand));
@@ -31,7 +35,7 @@ TEST_P(Availability, PausedLeaderIsReplaced) {
   EXPECT_TRUE(wait_for_write(500ms));
 }
 
-TEST_P(Availability, LeaderThatCanOnlySendStepsDown) {
+TEST_P(Elections, LeaderThatCanOnlySendStepsDown) {
   for (const Machine* follower : followers) {
     cluster.get_network().set_link_state(follower->get_id(), leader->get_id(), LinkState::kDropping);
   }
@@ -86,6 +90,19 @@ TEST_P(Availability, ElectionSucceedsWhenEveryFsyncTakes500Milliseconds) {
   leader->set_paused(true);
   EXPECT_TRUE(wait_for_write(4s));
   EXPECT_EQ(count_elections(), election_count + 1);
+}
+
+// Members whose last heartbeats differ may become candidates at once. That costs no further round of ballots.
+TEST_P(Elections, FirstRoundOfBallotsElectsALeaderWhenEveryFsyncTakes500Milliseconds) {
+  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(500ms);
+  ASSERT_TRUE(wait_for_write(2s));
+  const auto get_round = [](const Machine* machine) {
+    return get_core(machine).get_ballot() / (paxos::kMaxMemberId + 1);
+  };
+  const uint64_t round = get_round(leader);
+  leader->set_paused(true);
+  EXPECT_TRUE(wait_for_write(4s));
+  for (const Machine* follower : followers) EXPECT_EQ(get_round(follower), round + 1);
 }
 
 TEST_P(Availability, ElectionSucceedsWhenTheRoundTripTakes100Milliseconds) {
