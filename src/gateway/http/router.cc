@@ -79,6 +79,13 @@ void check_consistency(const Services& services, const Exchange& exchange) {
   }
 }
 
+void check_lost_epoch(const ReplicaClient& replica) {
+  if (const EpochNumber lost_epoch = replica.get_status().lost_epoch(); replica.get_state().epoch < lost_epoch) {
+    throw Error{ErrorCode::kRecovering,
+                fmt::format("this member has lost epoch {}, and serves no older one", lost_epoch)};
+  }
+}
+
 // A connection with an open request is never replaced, so one principal's requests must not occupy all of them.
 void count_open_request(Services& services, Exchange& exchange, const Route& route) {
   const std::string& principal = exchange.caller.principal;
@@ -125,6 +132,7 @@ void call_handler(Services& services, const ExchangePtr& exchange, const Route& 
     count_open_request(services, *exchange, route);
     authenticate_again_on_response(services, *exchange);
     if (!exchange->is_write()) check_consistency(services, *exchange);
+    if (route.access == Access::kQuery || route.access == Access::kPlacement) check_lost_epoch(services.replica);
     if (route.access == Access::kPlacement) {
       if (const Status status = check_placement_inputs(services.replica.get_state().records); !status)
         throw status.error();
