@@ -8,6 +8,7 @@
 #include "feed/rack_authority.h"
 #include "map/access.h"
 #include "map/keys.h"
+#include "map/record_codec.h"
 
 namespace clustermap::feed {
 namespace {
@@ -48,6 +49,17 @@ bool ClaimCollector::is_verified(EpochNumber epoch, const std::string& hash) con
 
 std::string ClaimCollector::get_generation() const {
   return encode_generation(read_generation(context_.get_records()));
+}
+
+pb::MapPosition ClaimCollector::get_hello_position(const Identity& identity, const pb::SubscriberHello& hello) const {
+  if (hello.has_position() || !identity.is_daemon() || identity.instance_id.empty()) return hello.position();
+  const auto* daemon = map::find_decoded<fb::Daemon>(context_.get_records(), map::make_daemon_key(identity.daemon_id));
+  if (daemon == nullptr || map::to_view(daemon->instance_id()) != identity.instance_id) return {};
+  pb::MapPosition position;
+  position.set_generation(get_generation());
+  position.set_epoch(hello.epoch());
+  position.set_hash(hello.hash());
+  return position;
 }
 
 bool ClaimCollector::is_claim(const Identity& identity, const pb::MapPosition& position) const {

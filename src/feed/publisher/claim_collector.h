@@ -15,6 +15,9 @@ class ClaimCollector {
 
   ClaimCollector(PublisherContext& context, const EpochHistory& history) : context_(context), history_(history) {}
 
+  // A library of release 0.5 names no generation. If the map records a boot of the process that sends `hello`, that
+  // process follows this cluster, so its epoch counts as one of this generation.
+  pb::MapPosition get_hello_position(const Identity& identity, const pb::SubscriberHello& hello) const;
   // False for a client, which must not be able to stop the cluster, and for an epoch that the history has.
   bool is_claim(const Identity& identity, const pb::MapPosition& position) const;
   // `identity` must be authorized. Does nothing unless is_claim(), or for another generation than the publisher's.

@@ -129,7 +129,7 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   const Result<pb::SubscriberHello> hello = authenticate_hello(context_, request, downstream);
   if (!hello) return hello.error();
   if (is_restoring_) return record_hello_position(downstream, *hello);
-  record_position(downstream, hello->position());
+  record_position(downstream, claims_.get_hello_position(downstream.identity, *hello));
   downstream.phase = Phase::kAuthorizing;
   downstream.hello_time = downstream.confirmation_request_time = context_.host.get_time();
   downstream.nonce = hello->nonce();

@@ -10,9 +10,10 @@ import pytest
 
 from clustermap.subscriber import Subscriber
 from harness import wait_until
-from harness.agents import Agent
+from harness.agents import Agent, Host
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import is_reached_within
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.releases import OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.replica_connection import (
     create_daemons,
     list_daemon_ids,
@@ -21,11 +22,13 @@ from harness.replica_connection import (
     read_replica_status,
     wait_for_warning,
 )
+from harness.restores import restore_cluster, save_backup
 from harness.subscribers import create_daemon, grant_client, send_hello
 from harness.tokens import create_token
 
 LOST_IDS = [1, 2, 3]
 RESTART_LIMIT_S = 30
+OLD_READER = str(RELEASE_DIRECTORY / "bin/agent-reader")
 
 
 class Rollback:
@@ -87,6 +90,17 @@ def wait_for_claims(member):
     return [(item["subscriber"], item["epoch"], item["forwarders"]) for item in items]
 
 
+def boot_direct_daemon(host, program="agent-reader"):
+    """Stops the agent of `host`, and returns daemon 0 once it is up."""
+    host.agent.stop()
+    create_daemon(host.cluster, 0, host=host.agent.host, public_key=host.public_key)
+    daemon = host.start_reader(daemon_id=0, program=program)
+    daemon.wait_for_status(is_stale=False)
+    daemon.call_method("boot_daemon")
+    daemon.wait_for_status(is_up=True)
+    return daemon
+
+
 def make_position(member, **fields):
     status = member.get_status()
     generation = "{number} {id}".format_map(status["generation"]).encode()
@@ -115,6 +129,9 @@ def test_daemon_exposes_a_rollback_until_the_other_members_return(cluster):
     for member in rollback.restarted:
         member.start()
     rollback.check_stop()
+    for target in ("/v1/daemons", "/v1/usage"):
+        wait_until(lambda: f"has lost epoch {epoch}" in str(rollback.victim.get(target).json), f"a refusal of {target}")
+    assert rollback.victim.get("/v1/commands").status == 200
     with Subscriber(cluster.client_config_file, client_credentials) as client:
         wait_until(lambda: client.receive_update(0.1) or "has lost epoch" in str(client.last_error), "a refusal")
         assert client.state.epoch == 0
@@ -158,6 +175,72 @@ def test_agent_exposes_a_rollback(create_cluster, monkeypatch):
         rollback.check_stop()
     assert wait_for_claims(rollback.victim) == [("agent:host7", epoch, [])]
     rollback.check_return_of_holders()
+
+
+def test_daemon_that_is_ahead_of_its_agent_exposes_a_rollback(create_cluster):
+    cluster = create_cluster(member_count=3)
+    rollback = Rollback(cluster)
+    with Host(cluster, "host7") as host:
+        daemon = host.boot_daemon(0)
+        daemon.wait_for_epoch(rollback.write_lost_epochs())
+        cluster.kill_nodes()
+        host.agent.stop()
+        shutil.rmtree(host.agent.state_directory)
+        host.agent.start()
+        rollback.boot_from_snapshot()
+        rollback.check_stop()
+    assert [subscriber for subscriber, _, _ in wait_for_claims(rollback.victim)] == ["daemon:0"]
+
+
+@requires_release
+def test_daemon_with_the_library_of_the_previous_release_exposes_a_rollback(create_cluster):
+    cluster = create_cluster(member_count=3)
+    rollback = Rollback(cluster)
+    with Host(cluster, "host7") as host:
+        boot_direct_daemon(host, OLD_READER).wait_for_epoch(rollback.write_lost_epochs())
+        rollback.boot_from_snapshot()
+        rollback.check_stop()
+
+
+@requires_release
+def test_daemon_of_the_previous_release_with_a_discarded_epoch_stops_no_restored_cluster(create_cluster):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host7") as host:
+        daemon = boot_direct_daemon(host, OLD_READER)
+        backup_file = save_backup(cluster, cluster.directory / "backup")
+        daemon.wait_for_epoch(create_daemons(cluster, LOST_IDS)["epoch"])
+        restore_cluster(cluster, "--file", backup_file)
+        daemon.wait_for_epoch(create_daemons(cluster, [9])["epoch"])
+        assert not is_reached_within(lambda: "data_lost" in list_warning_codes(cluster.members[0]), timeout_s=2)
+
+
+@requires_release
+@mark_known_issue("an agent of release 0.5 names no generation, so its epoch is no claim")
+def test_agent_of_the_previous_release_exposes_a_rollback(create_cluster):
+    cluster = create_cluster(member_count=3)
+    rollback = Rollback(cluster)
+    with Host(cluster, "host7", OLD_PROGRAM) as host:
+        host.boot_daemon(0).wait_for_epoch(rollback.write_lost_epochs())
+        rollback.boot_from_snapshot()
+        victim = rollback.victim
+        wait_until(lambda: read_replica_status(victim).quorum or "data_lost" in list_warning_codes(victim), "a verdict")
+        check_promise("data_lost" in list_warning_codes(victim), "the members continue without the agent's epoch")
+
+
+def test_restore_from_the_cache_of_the_claimant_ends_the_stop(create_cluster):
+    cluster = create_cluster(member_count=3)
+    rollback = Rollback(cluster)
+    with Host(cluster, "host7") as host:
+        daemon = host.boot_daemon(0)
+        daemon.wait_for_epoch(rollback.write_lost_epochs())
+        rollback.boot_from_snapshot()
+        rollback.check_stop()
+        host.agent.stop()
+        arguments = ("--cache", host.agent.cache_directory)
+        restore_cluster(cluster, *arguments, kept_members=[rollback.victim], member=rollback.victim)
+        host.agent.start()
+        daemon.wait_for_epoch(create_daemons(cluster, [9])["epoch"])
+    assert list_daemon_ids(cluster.wait_for_leader()) == [0, *LOST_IDS, 9]
 
 
 def test_relay_forwards_the_claim_of_a_daemon_that_is_ahead_of_it(create_cluster):

@@ -17,7 +17,7 @@ using testing::IsEmpty;
 
 constexpr const char* kGeneration = "7 0123456789abcdef0123456789abcdef";
 
-// The map lists daemon 1.
+// The map lists daemon 1, which has booted as the instance "booted".
 class ClaimsTest : public PublisherFixture {
  protected:
   ClaimsTest() {
@@ -25,6 +25,7 @@ class ClaimsTest : public PublisherFixture {
     pb::EpochDelta delta;
     fb::DaemonT daemon;
     daemon.id = 1;
+    daemon.instance_id = "booted";
     std::ranges::copy(daemon_key, std::back_inserter(daemon.public_key));
     add_write(*delta.mutable_writes(), map::make_daemon_key(1), map::encode_record(daemon));
     add_generation_writes(*delta.mutable_writes(), *decode_generation(kGeneration));
@@ -71,6 +72,24 @@ TEST_F(ClaimsTest, OnlyAnUnknownEpochOfThisGenerationFromOtherThanAClientIsAClai
   add_position({.kind = Identity::Kind::kAgent, .name = "host"}, state.epoch + 1, "later");
   EXPECT_THAT(take_subscribers(), ElementsAre("daemon:2", "daemon:3", "agent:host"));
   EXPECT_THAT(take_subscribers(), IsEmpty());
+}
+
+// Any other process may hold the cache of an earlier cluster with the same id.
+TEST_F(ClaimsTest, HelloWithoutAPositionIsAClaimOnlyFromTheProcessThatHasBooted) {
+  pb::SubscriberHello hello;
+  hello.set_epoch(state.epoch + 1);
+  hello.set_hash("later");
+  const auto send_hello = [&](DaemonId id, const std::string& instance_id) {
+    Identity identity = make_daemon(id);
+    identity.instance_id = instance_id;
+    collector.add_position(identity, collector.get_hello_position(identity, hello));
+    return take_subscribers();
+  };
+  EXPECT_THAT(send_hello(1, "other"), IsEmpty());
+  EXPECT_THAT(send_hello(2, "booted"), IsEmpty());
+  EXPECT_THAT(send_hello(1, "booted"), ElementsAre("daemon:1"));
+  hello.mutable_position()->set_epoch(hello.epoch());
+  EXPECT_THAT(send_hello(1, "booted"), IsEmpty());
 }
 
 TEST_F(ClaimsTest, EpochThatArrivesBeforeTheReportEndsItsClaim) {
