@@ -22,10 +22,6 @@ using Phase = feed::DaemonState::Phase;
 constexpr std::chrono::milliseconds kAgentRestartTime = 1s;
 // An application that has not asked for the map for this long is idle.
 constexpr auto kIdleTimeout = 100ms;
-// A daemon decides on many PGs after one epoch. The requests of this period share a notice.
-constexpr std::chrono::milliseconds kPeeringGatherDelay = 3ms;
-// An agent sends no event for a confirmation.
-constexpr feed::Duration kDeferredBootPollInterval = 20ms;
 
 std::atomic<uint64_t> process_fork_count = 0;
 
@@ -71,15 +67,11 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
       fork_count_(start_counting_forks()),
       cache_(open_cache(options_.cache_directory, config.cluster_id)),
       source_(options_.sections),
-      past_maps_(std::bind_front(&Subscription::request_history, this), &trials_) {
+      past_maps_(poller_, trial_program_.get(), std::bind_front(&Subscription::request_history, this)) {
   past_maps_.record_map(get_map());
   if (options_.allows_direct_connection) net::initialize_tls();
-  if (cache_) revocations_ = cache_->get_cache().read_revocations();
-  revoked_records_ = decode_revocations(revocations_);
-  if (options_.daemon_id) {
-    notices_.emplace(*options_.daemon_id, options_.instance_id, std::bind_front(&Subscription::send_notice, this));
-    peering_requests_.emplace(*options_.daemon_id, std::bind_front(&Subscription::send_notice, this));
-  }
+  if (options_.daemon_id)
+    daemon_.emplace(static_cast<DaemonChannel::Owner&>(*this), poller_, source_, options_, start_time_);
   try {
     // Later connections keep this list if the file turns malformed.
     net::read_denied_keys(net::get_denied_keys_file(config_.ca_file));
@@ -133,19 +125,19 @@ void Subscription::run_or_restart(const std::function<void()>& work) try {
 void Subscription::restart_connections(const char* cause) try {
   attachment_.reset();
   fallback_timer_.cancel();
-  // The exception may have prevented the start of `notice_timer_`, `peering_timer_` or `history_timer_`.
-  if (notice_state_ == NoticeState::kRepeating) notice_state_ = NoticeState::kAwaitingMap;
+  // The exception may have prevented the start of a timer of `daemon_` or `past_maps_`.
+  if (daemon_) daemon_->suspend_notices();
   poller_.start_recovery_timer(net::Clock::now() + kAgentRestartTime, [this] {
     start_connections();
-    if (peering_requests_) send_peering_requests();
+    if (daemon_) daemon_->send_peering_requests();
     past_maps_.restart_requests();
   });
   set_state(SourceState::kAwaitingFallback);
   source_.set_confirmation_time(feed::kNeverConfirmed);
-  record_failure({ErrorCode::kIoError, cause}, 0);
+  failures_.record_failure({ErrorCode::kIoError, cause}, 0);
   on_change_();
 } catch (const std::bad_alloc&) {
-  record_failure(make_memory_error(), 0);
+  failures_.record_failure(make_memory_error(), 0);
 }
 
 void Subscription::set_state(SourceState state) {
@@ -168,16 +160,16 @@ void Subscription::require_own_process() const {
 }
 
 SubscriptionStatus Subscription::get_status() const {
-  const feed::DaemonState daemon = get_daemon_state();
+  const feed::DaemonState daemon = daemon_ ? daemon_->get_state() : feed::DaemonState();
   SubscriptionStatus status{
       {.is_connected = is_connected(), .is_stale = is_stale(), .cache_error = cache_ ? cache_->get_error() : ""},
       reader_.has_value(),
       {static_cast<DaemonPhase>(daemon.phase), describe_daemon(daemon)}};
   static_assert(static_cast<DaemonPhase>(Phase::kReplaced) == DaemonPhase::kReplaced);
-  if (failure_.error) {
-    status.is_denied = is_denial(failure_.error->code);
-    status.error_code = get_name(failure_.error->code);
-    status.error_message = failure_.error->message;
+  if (const std::optional<Error>& error = get_failure().error) {
+    status.is_denied = is_denial(error->code);
+    status.error_code = get_name(error->code);
+    status.error_message = error->message;
   } else if (status.is_connected && status.is_stale) {
     status.error_message =
         direct_ ? fmt::format(
@@ -208,8 +200,8 @@ bool Subscription::check_idleness() {
     was_map_requested_.store(false, std::memory_order_relaxed);
     map_request_time_ = now;
   }
-  return now >= map_request_time_ + kIdleTimeout && !is_waiting_ && unanswered_queries_.empty() && has_caught_up() &&
-         !is_stale();
+  return now >= map_request_time_ + kIdleTimeout && !is_waiting_ && past_maps_.get_unanswered_queries().empty() &&
+         has_caught_up() && !is_stale();
 }
 
 void Subscription::request_past_map(const PastMaps::Request& request) try {
@@ -227,24 +219,14 @@ void Subscription::require_daemon() const {
   }
 }
 
-void Subscription::change_notices(const NoticeChange& change) {
+DaemonChannel& Subscription::get_daemon() {
   require_daemon();
-  const ClusterMap map = get_map();
-  change(*notices_, map.get_state().contents.records);
-  // A report is sent by `change` itself, and repeating all notices for each of many reports would flood the relay.
-  if (notice_state_ == NoticeState::kUnused || get_daemon_state() != daemon_state_) repeat_notices();
+  return *daemon_;
 }
 
 DaemonId Subscription::get_daemon_id() const {
   require_daemon();
   return *options_.daemon_id;
-}
-
-void Subscription::change_peering_requests(const std::function<void(PeeringRequests&)>& change) {
-  require_daemon();
-  change(*peering_requests_);
-  if (std::exchange(has_new_peering_requests_, true)) return;
-  peering_timer_.start_at(net::Clock::now() + kPeeringGatherDelay, [this] { send_peering_requests(); });
 }
 
 EpochNumber Subscription::get_high_water_mark() const {
@@ -256,21 +238,10 @@ AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
   const EpochNumber marked_epoch = get_high_water_mark();
   const EpochState& contents = map.get_state().contents;
   const RecordSet& records =
-      contents.epoch == 0 || lacks_revocations(contents.sections) ? revoked_records_ : contents.records;
+      contents.epoch == 0 || lacks_revocations(contents.sections) ? revocations_.get_records() : contents.records;
   if (marked_epoch > contents.epoch)
     return {.epoch = marked_epoch, .records = records, .is_reliable = is_mark_reliable()};
   return {contents.epoch, contents.hash, records, is_mark_reliable()};
-}
-
-// A relay that lags, or whose member was removed, has an earlier list.
-void Subscription::handle_revocations(const pb::Revocations& revocations) {
-  if (revocations.epoch() <= revocations_.epoch()) return;
-  if (!std::ranges::equal(revocations.subjects(), revocations_.subjects())) {
-    revoked_records_ = decode_revocations(revocations);
-    if (cache_) cache_->store_revocations(revocations);
-  }
-  // Comes last, so that the next connection's list is not ignored after an exception.
-  revocations_ = pb::Revocations(revocations);
 }
 
 bool Subscription::handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) {
@@ -300,7 +271,7 @@ Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors
                    "its map is unconfirmed, and may be older than one that this client has seen"};
     }
     set_state(SourceState::kAttached);
-    for (const pb::HistoryQuery& query : unanswered_queries_) attachment_->request_history(query);
+    for (const pb::HistoryQuery& query : past_maps_.get_unanswered_queries()) attachment_->request_history(query);
   }
   reader_ = *std::move(reader);
   is_following_store_ = true;
@@ -335,7 +306,7 @@ void Subscription::handle_disconnect(const Error& error) {
   if (is_denial(cause.code)) {
     record_agent_denial(cause, previous_state == SourceState::kAttached);
   } else if (state_ != SourceState::kAgentFailing || cause.code == ErrorCode::kIndexFailed) {
-    record_failure(cause, 0);
+    failures_.record_failure(cause, 0);
   }
   if (state_ == SourceState::kAwaitingFallback && previous_state != state_) {
     const bool may_restart = previous_state == SourceState::kAttached && error.code != ErrorCode::kTimeout;
@@ -349,8 +320,8 @@ void Subscription::handle_disconnect(const Error& error) {
 void Subscription::record_agent_denial(const Error& error, bool was_attached) {
   // An agent of release 0.4 names no epoch, but has delivered those before its denial of an attached subscriber.
   const EpochNumber next_epoch = was_attached ? get_map().get_epoch() + 1 : 0;
-  denial_epoch_ = std::max({denial_epoch_, attachment_->get_disconnect_epoch(), next_epoch});
-  record_failure(error, 0);
+  failures_.raise_denial_epoch(std::max(attachment_->get_disconnect_epoch(), next_epoch));
+  failures_.record_failure(error, 0);
 }
 
 Error Subscription::make_agent_failure() const {
@@ -360,13 +331,9 @@ Error Subscription::make_agent_failure() const {
 }
 
 void Subscription::handle_history_page(const pb::HistoryPage& page) {
-  unanswered_queries_.erase(page.query());
   const EpochRange safe_epochs = direct_ ? direct_->get_indexed_epochs() : attachment_->get_indexed_epochs();
-  const bool is_retry_scheduled = past_maps_.has_postponed_requests();
   const ClusterMap map = get_map();
   past_maps_.handle_page(page, safe_epochs, direct_ ? direct_->get_sections() : map.get_state().contents.sections, map);
-  if (is_retry_scheduled || !past_maps_.has_postponed_requests()) return;
-  history_timer_.start_at(net::Clock::now() + PastMaps::kRetryDelay, [this] { past_maps_.retry_requests(); });
 }
 
 void Subscription::schedule_direct_connection(net::Clock::duration delay, SectionMask sections) {
@@ -384,7 +351,8 @@ void Subscription::connect_directly(SectionMask sections) {
                                                sections, get_map(), cache_.get(), trial_program_.get());
   set_state(SourceState::kDirect);
   if (direct_->get_map().get_epoch() > get_map().get_epoch()) past_maps_.record_map(direct_->get_map());
-  for (const pb::HistoryQuery& query : unanswered_queries_) direct_->get_session().request_history(query);
+  for (const pb::HistoryQuery& query : past_maps_.get_unanswered_queries())
+    direct_->get_session().request_history(query);
   publish_state();
 }
 
@@ -392,33 +360,17 @@ void Subscription::update_failure() {
   std::optional<Error> error;
   if (reader_ && reader_->is_writer_failing()) error = make_agent_failure();
   if (direct_ && direct_->find_index_error() != nullptr) error = *direct_->find_index_error();
-  if (!error && is_connected() && !is_denial_current()) {
-    failure_.error.reset();
-    denial_epoch_ = 0;
-    is_denied_ = false;
-  }
-  if (error && (!failure_.error || failure_.error->code != error->code)) record_failure(*error, 0);
+  if (!error && is_connected() && !is_denial_current()) failures_.clear_failure();
+  if (error && (!get_failure().error || get_failure().error->code != error->code)) failures_.record_failure(*error, 0);
 }
 
 // A stale relay or agent admits by its own epoch, which may precede another one's denial.
 bool Subscription::is_denial_current() const {
-  if (!failure_.error || !is_denial(failure_.error->code)) return false;
-  if (!direct_) return is_stale() && get_map().get_epoch() < denial_epoch_;
+  if (!failures_.has_denial()) return false;
+  const EpochNumber denial_epoch = failures_.get_denial_epoch();
+  if (!direct_) return is_stale() && get_map().get_epoch() < denial_epoch;
   return feed::is_stale(direct_->get_confirmation_time(), os::BootClock::now()) &&
-         (denial_epoch_ == 0 || direct_->get_session().get_relay_epoch() < denial_epoch_);
-}
-
-void Subscription::record_failure(const Error& error, EpochNumber relay_epoch) {
-  ++failure_.count;
-  if (is_denial(error.code)) {
-    ++failure_.denial_count;
-    denial_epoch_ = std::max(denial_epoch_, relay_epoch);
-    if (denial_epoch_ == 0 || denial_epoch_ >= get_map().get_epoch()) is_denied_ = true;
-  } else if (failure_.error && is_denial(failure_.error->code)) {
-    return;
-  }
-  failure_.error = error;
-  failure_.relay_epoch = relay_epoch;
+         (denial_epoch == 0 || direct_->get_session().get_relay_epoch() < denial_epoch);
 }
 
 bool Subscription::is_connected() const {
@@ -449,12 +401,8 @@ void Subscription::publish_state() {
   }
   is_mark_reliable_ = is_mark_reliable();
   if (cache_ && is_mark_reliable_) cache_->confirm_mark();
-  if (notice_state_ != NoticeState::kUnused) {
-    const bool was_repeating = std::exchange(notice_state_, get_notice_state()) == NoticeState::kRepeating;
-    const bool was_up = std::exchange(daemon_state_, get_daemon_state()).phase == Phase::kUp;
-    // The notices must see this process's own boot, or they would take the id back from a successor.
-    const bool has_booted = !was_up && daemon_state_.phase == Phase::kUp;
-    if (notice_state_ == NoticeState::kRepeating && (!was_repeating || has_booted)) return repeat_notices();
+  if (daemon_ && daemon_->has_notices()) {
+    if (daemon_->update_state()) return daemon_->repeat_notices();
     update_notifications();
   }
   on_change_();
@@ -472,12 +420,11 @@ void Subscription::announce_map(const ClusterMap& map) {
 }
 
 void Subscription::update_notifications() {
-  const bool is_daemon_changing = daemon_state_.phase == Phase::kBooting || daemon_state_.phase == Phase::kShuttingDown;
+  const bool is_daemon_changing = daemon_ && daemon_->is_changing_phase();
   if (attachment_) attachment_->set_epoch_notifications(options_.on_map || is_waiting_ || is_daemon_changing);
 }
 
 void Subscription::request_history(const pb::HistoryQuery& query) {
-  unanswered_queries_.insert(query);
   if (direct_) {
     direct_->get_session().request_history(query);
   } else if (attachment_) {
@@ -495,43 +442,6 @@ void Subscription::send_notice(const pb::DaemonNotice& notice) {
 bool Subscription::has_caught_up() const {
   return direct_ ? direct_->has_caught_up() && direct_->get_map().get_epoch() == get_map().get_epoch()
                  : reader_.has_value();
-}
-
-void Subscription::repeat_notices() {
-  notice_state_ = get_notice_state();
-  const bool is_fresh = !is_stale() && get_confirmation_time() >= start_time_;
-  if (notice_state_ == NoticeState::kRepeating && (is_fresh || !notices_->is_boot_deferred()))
-    notices_->repeat_notices(get_map().get_state().contents.records, os::BootClock::now(), is_fresh);
-  const feed::Duration delay =
-      notices_->is_boot_deferred() ? kDeferredBootPollInterval : feed::DaemonNotices::kRepeatInterval;
-  notice_timer_.start_at(net::Clock::now() + delay, [this] { repeat_notices(); });
-  publish_state();
-}
-
-void Subscription::report_status(StatusNotices notices) {
-  require_daemon();
-  status_sender_.add_report(std::move(notices));
-  send_status_notices();
-}
-
-void Subscription::send_status_notices() {
-  if (!status_sender_.send_due_notices(std::bind_front(&Subscription::send_notice, this), os::BootClock::now())) return;
-  status_timer_.start_at(net::Clock::now() + StatusSender::kPollInterval, [this] { send_status_notices(); });
-}
-
-void Subscription::send_peering_requests() {
-  has_new_peering_requests_ = false;
-  const ClusterMap map = get_map();
-  const bool can_send = has_caught_up() && notices_->is_up(map.get_state().contents.records);
-  peering_requests_->send_due_requests(map, can_send, os::BootClock::now());
-  if (!peering_requests_->has_pending_requests()) return;
-  peering_timer_.start_at(net::Clock::now() + PeeringRequests::kPollInterval, [this] { send_peering_requests(); });
-}
-
-feed::DaemonState Subscription::get_daemon_state() const {
-  if (!notices_) return {};
-  const feed::TimePoint confirmation_time = get_confirmation_time();
-  return notices_->get_state(get_map().get_state().contents.records, confirmation_time);
 }
 
 }  // namespace clustermap::client

@@ -1,33 +1,28 @@
 #pragma once
 
-#include "client/daemon/peering_requests.h"
-#include "client/daemon/status_sender.h"
-#include "client/past/past_maps.h"
+#include "client/daemon/daemon_channel.h"
+#include "client/past/past_map_loader.h"
+#include "client/subscription/failure_tracker.h"
 #include "client/subscription/map_source.h"
+#include "client/subscription/revocation_list.h"
 #include "client/subscription/source_state.h"
 #include "client/subscription/subscription_options.h"
 #include "client/subscription/subscription_status.h"
 #include "client/transport/attachment.h"
 #include "client/transport/direct_connection.h"
-#include "feed/daemon_notices.h"
 
 namespace clustermap::client {
 
 inline constexpr char kForkedMessage[] = "the client was created before fork(); create another in this process";
 
-// The core of the library, which Client, the C interface and the Python subscriber wrap. It reads the store of the
-// host's agent if there is one, and otherwise connects to a relay. It starts no thread and never waits for the network.
+// The core of the library, which Client, the C interface and the Python subscriber wrap. It selects the source of the
+// map, and connects its other parts to that source: it reads the store of the host's agent if there is one, and
+// otherwise connects to a relay. It starts no thread and never waits for the network.
 // Use it from one thread at a time, except for the functions marked thread-safe.
-class Subscription final : private AttachmentListener, private DirectConnection::Owner {
+class Subscription final : private AttachmentListener, private DirectConnection::Owner, private DaemonChannel::Owner {
  public:
-  using NoticeChange = std::function<void(feed::DaemonNotices&, const RecordReader&)>;
-  // The last failure of a connection or an attempt. A denial stands until the identity is accepted again.
-  struct Failure {
-    std::optional<Error> error{};
-    uint64_t count = 0;
-    uint64_t denial_count = 0;
-    EpochNumber relay_epoch = 0;
-  };
+  using NoticeChange = DaemonChannel::NoticeChange;
+  using Failure = FailureTracker::Failure;
 
   // Without an agent, this also loads the cache. Throws ClientError `invalid_argument`, `io_error` or `cache_locked`.
   Subscription(const ClientConfig& config, SubscriptionOptions options);
@@ -59,7 +54,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   // True in a child of fork(). It must call nothing else, and must not destroy this object.
   bool is_forked() const;
   // Thread-safe. Whether the identity is denied, and not merely in an epoch before that of get_map().
-  bool is_denied() const { return is_denied_; }
+  bool is_denied() const { return failures_.is_denied(); }
   // Thread-safe. Throws ClientError `forked`.
   void require_own_process() const;
 
@@ -71,7 +66,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   // The agent's store, if attached. While its epoch stays the same, only process_events() can change the map.
   const std::optional<StoreReader>& get_store() const { return reader_; }
   void prefetch_map() const { source_.prefetch_map(); }
-  const Failure& get_failure() const { return failure_; }
+  const Failure& get_failure() const { return failures_.get_failure(); }
   // True until the agent has either admitted or failed this subscriber for the first time.
   bool is_attaching() const { return attachment_ && state_ == SourceState::kAttaching; }
   // `handler` is called whenever the map or the status may have changed.
@@ -84,20 +79,19 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   // Thread-safe. Throws ClientError `forbidden` for a client.
   void require_daemon() const;
   // Runs `change` on the daemon's notices, and sends what is due.
-  void change_notices(const NoticeChange& change);
+  void change_notices(const NoticeChange& change) { get_daemon().change_notices(change); }
   // Thread-safe. Throws as require_daemon() does.
   DaemonId get_daemon_id() const;
   // Thread-safe, and only for a daemon.
-  feed::HeartbeatLog& get_heartbeats() { return notices_->get_heartbeats(); }
+  feed::HeartbeatLog& get_heartbeats() { return daemon_->get_heartbeats(); }
   // A report is dropped unless the daemon is up and connected.
-  void report_status(StatusNotices notices);
+  void report_status(StatusNotices notices) { get_daemon().report_status(std::move(notices)); }
   // Runs `change` on the daemon's peering requests. Those of consecutive calls are sent together.
-  void change_peering_requests(const std::function<void(PeeringRequests&)>& change);
+  void change_peering_requests(const std::function<void(PeeringRequests&)>& change) {
+    get_daemon().change_peering_requests(change);
+  }
 
  private:
-  // A daemon's notices depend on its own record, so they are repeated only on a map that has caught up.
-  enum class NoticeState : uint8_t { kUnused, kAwaitingMap, kRepeating };
-
   HeldEpoch get_held_epoch() const override;
   Status handle_generation(std::vector<UniqueDescriptor> descriptors, SectionMask sections) override;
   feed::TimePoint get_store_confirmation_time() const override { return reader_->get_confirmation_time(); }
@@ -106,16 +100,22 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void handle_disconnect(const Error& error) override;
   void handle_history_page(const pb::HistoryPage& page) override;
 
-  void handle_revocations(const pb::Revocations& revocations) override;
-  const RecordSet& get_revocations() const override { return revoked_records_; }
+  void handle_revocations(const pb::Revocations& revocations) override { revocations_.update_list(revocations); }
+  const RecordSet& get_revocations() const override { return revocations_.get_records(); }
 
   void handle_direct_map(const ClusterMap& map) override { past_maps_.record_map(map); }
   void handle_direct_change() override { publish_state(); }
-  void handle_direct_failure(const Error& error, EpochNumber epoch) override { record_failure(error, epoch); }
+  void handle_direct_failure(const Error& error, EpochNumber epoch) override { failures_.record_failure(error, epoch); }
   bool handle_permitted_sections(SectionMask sections, EpochNumber relay_epoch) override;
   // Returns true if nothing would notice that an epoch is read late.
   bool check_idleness() override;
 
+  bool has_caught_up() const override;
+  void send_notice(const pb::DaemonNotice& notice) override;
+  void handle_daemon_change() override { publish_state(); }
+
+  // Throws as require_daemon() does.
+  DaemonChannel& get_daemon();
   void start_connections();
   // Releases what `state` does not use. The caller creates `reader_` or `direct_`.
   void set_state(SourceState state);
@@ -127,21 +127,13 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   Error make_agent_failure() const;
   void update_failure();
   void record_agent_denial(const Error& error, bool was_attached);
-  void record_failure(const Error& error, EpochNumber relay_epoch);
   bool is_connected() const;
-  bool has_caught_up() const;
   void publish_direct_map();
   void publish_state();
   void attach_reader();
   void announce_map(const ClusterMap& map);
   void update_notifications();
   void request_history(const pb::HistoryQuery& query);
-  void send_notice(const pb::DaemonNotice& notice);
-  NoticeState get_notice_state() const { return has_caught_up() ? NoticeState::kRepeating : NoticeState::kAwaitingMap; }
-  void repeat_notices();
-  void send_peering_requests();
-  void send_status_notices();
-  feed::DaemonState get_daemon_state() const;
 
   const ClientConfig config_;
   const SubscriptionOptions options_;
@@ -157,28 +149,13 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   MapSource source_;
   SourceState state_ = SourceState::kAttaching;
   EpochNumber announced_epoch_ = 0;
-  TrialQueue trials_{poller_, trial_program_.get()};
-  PastMaps past_maps_;
-  HistoryQuerySet unanswered_queries_;
-  net::Poller::Timer history_timer_{poller_};
-  // Used while the map lacks the topology section.
-  pb::Revocations revocations_;
-  RecordSet revoked_records_;
-  Failure failure_;
-  std::atomic<bool> is_denied_ = false;
-  EpochNumber denial_epoch_ = 0;  // The latest in which the current denial is known to hold, or 0.
-  EpochNumber grant_epoch_ = 0;   // That of the last refusal which has changed the sections.
+  PastMapLoader past_maps_;
+  RevocationList revocations_{cache_.get()};
+  FailureTracker failures_{source_};
+  EpochNumber grant_epoch_ = 0;  // That of the last refusal which has changed the sections.
   bool is_waiting_ = false;
   net::Clock::time_point map_request_time_;
-  NoticeState notice_state_ = NoticeState::kUnused;
-  feed::DaemonState daemon_state_;
-  std::optional<feed::DaemonNotices> notices_;
-  net::Poller::Timer notice_timer_{poller_};
-  std::optional<PeeringRequests> peering_requests_;
-  net::Poller::Timer peering_timer_{poller_};
-  bool has_new_peering_requests_ = false;
-  StatusSender status_sender_;
-  net::Poller::Timer status_timer_{poller_};
+  std::optional<DaemonChannel> daemon_;  // Exactly with a `daemon_id`.
   net::Poller::Timer fallback_timer_{poller_};
   std::optional<StoreReader> reader_;  // Exactly in kAttached.
   bool is_following_store_ = false;    // Of `source_`. It outlasts `reader_` if detaching throws.
