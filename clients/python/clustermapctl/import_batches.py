@@ -18,8 +18,13 @@ _MAX_SOURCE_LENGTH = 200
 
 
 def _compute_command_digest(command: Any) -> str:
-    """Neither the order of the fields nor `force` makes it another command."""
-    text = json.dumps({name: value for name, value in command.items() if name != "force"}, sort_keys=True)
+    """Neither the order of the fields, nor `force`, nor the spelling of a number makes it another command."""
+    fields = {
+        name: int(value) if isinstance(value, float) and value.is_integer() else value
+        for name, value in command.items()
+        if name != "force"
+    }
+    text = json.dumps(fields, sort_keys=True)
     return base64.urlsafe_b64encode(hashlib.sha256(text.encode()).digest()).decode()[:DIGEST_LENGTH]
 
 

@@ -343,6 +343,16 @@ def test_edited_and_renamed_file_repeats_no_applied_line(ctl, tmp_path, prefix, 
     assert list_values(ctl, prefix) == ["later", "edited" if edit == "change" else "later", "later", *["imported"] * 2]
 
 
+def test_file_whose_numbers_another_program_has_rewritten_repeats_no_applied_line(ctl, tmp_path):
+    ctl.run_command("daemon create 990 --host rewritten --rack rewritten --weight 1")
+    reweight = {"type": "daemon.reweight", "id": 990}
+    path = write_commands(tmp_path, [reweight | {"weight": 2.0}, UNSAFE_COMMAND])
+    ctl.run_command(f"import {path} --batch-size 1", 4)
+    ctl.run_command("daemon reweight 990 3")
+    assert ctl.get_json(f"import {write_commands(tmp_path, [reweight | {'weight': 2}])}")["resumed_count"] == 1
+    assert ctl.get_json("daemon show 990")["item"]["weight"] == 3
+
+
 def test_line_that_the_file_repeats_is_applied_each_time(ctl, tmp_path, prefix):
     commands = [*make_attributes(prefix, 1), *make_attributes(prefix, 1, "other")]
     ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 2", 4)

@@ -34,6 +34,13 @@ def test_pool_is_kept_once_a_daemon_has_booted(fleet):
     ctl.run_command("pool show b")
 
 
+def test_pool_is_kept_while_only_retired_disks_may_hold_it(fleet):
+    ctl, log_index = Clustermapctl(fleet.cluster), apply_in_own_epoch(fleet.cluster, POOL_COMMAND)
+    removals = [make_command("remove", daemon["id"]) for daemon in ctl.get_json("daemon list")["items"]]
+    fleet.cluster.apply_command({"type": "batch", "commands": removals, "force": True})
+    assert "deletes no pool" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
+
+
 def test_pool_is_kept_if_the_first_daemon_boots_after_the_last_check(create_cluster, monkeypatch):
     cluster = create_cluster(member_count=1)
     cluster.apply_command({"type": "pool.create", "name": "first", "pg_count": 1, "size": 3})
