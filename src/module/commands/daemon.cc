@@ -51,6 +51,8 @@ Status create_daemon(Transaction& transaction, const Command& command) {
   }
   RETURN_IF_ERROR(check_version(command, 0));
   RETURN_IF_ERROR(check_new_daemon(transaction, daemon));
+  if (!daemon.public_key.empty())
+    RETURN_IF_ERROR(check_key_is_not_retired(transaction, daemon.id, command.fields.get_text("public_key")));
   RETURN_IF_ERROR(check_spellings(command));
   return store_daemon(transaction, daemon);
 }
@@ -257,7 +259,8 @@ constexpr CommandType kDaemonTypes[] = {
      .fields = kCreateFields,
      .example = R"({"id": 7, "host": "host7", "rack": "rack0", "weight": 6.82, "device_class": "ssd", )"
                 R"("public_key": "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="})",
-     .apply_command = create_daemon},
+     .apply_command = create_daemon,
+     .estimate_fuel = estimate_tombstone_fuel},
     {.name = "daemon.replace",
      .role = Role::kOperator,
      .summary = "Install a new disk with the same placement",

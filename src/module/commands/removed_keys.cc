@@ -1,5 +1,6 @@
 #include "map/removed_key.h"
 #include "module/commands/daemon_state.h"
+#include "module/commands/retired_disks.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
@@ -18,6 +19,7 @@ Status set_daemon_key(Transaction& transaction, const Command& command) {
     return make_error(kFailedPrecondition, "public_key", "the key of daemon ", id,
                       " is not removed; daemon.replace gives a new disk its key");
   }
+  if (new_key != map::kRemovedPublicKey) RETURN_IF_ERROR(check_key_is_not_retired(transaction, id, new_key));
   fb::DaemonT daemon = map::unpack_record(*record);
   daemon.public_key.assign(new_key.begin(), new_key.end());
   return transaction.put_record(key, daemon);
@@ -34,7 +36,8 @@ constexpr CommandType kRemovedKeyTypes[] = {
      .details = "The daemon keeps its data and its state. For a new disk, use `daemon.replace`",
      .fields = kDaemonKeyFields,
      .example = R"({"id": 7})",
-     .apply_command = set_daemon_key},
+     .apply_command = set_daemon_key,
+     .estimate_fuel = estimate_tombstone_fuel},
 };
 
 }  // namespace

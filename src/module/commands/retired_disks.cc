@@ -37,6 +37,10 @@ void add_retired_disk(fb::TombstoneT& tombstone, const fb::Daemon& daemon, Epoch
   tombstone.lost_epoch = std::max(tombstone.lost_epoch, daemon.lost_epoch());
 }
 
+bool has_public_key(const fb::DaemonT& daemon, std::string_view public_key) {
+  return std::ranges::equal(daemon.public_key, public_key, std::equal_to<uint8_t>());
+}
+
 Error make_no_tombstone_error(DaemonId id) {
   return make_error(kNotFound, "id", "daemon ", id,
                     " has no tombstone: its disk is in use, was never used, or is already released");
@@ -200,20 +204,21 @@ void estimate_tombstone_fuel(const RecordReader& records, const JsonValue& field
   estimate.add_references(kReferencesPerDisk * (has_tombstone ? kMaxRetiredDiskCount : 1));
 }
 
-Status check_key_is_new(const RecordReader& records, const fb::DaemonT& daemon, std::string_view public_key) {
-  const auto has_key = [public_key](const fb::DaemonT& record) {
-    return std::ranges::equal(record.public_key, public_key, std::equal_to<uint8_t>());
-  };
-  if (!daemon.instance_id.empty() && has_key(daemon)) {
-    return make_error(kFailedPrecondition, "public_key", "public_key is the current key of daemon ", daemon.id,
-                      ", with which the old disk could still boot; generate a new key");
-  }
-  for (const auto& disk : load_tombstone(records, daemon.id).disks) {
-    if (!has_key(*disk->daemon)) continue;
+Status check_key_is_not_retired(const RecordReader& records, DaemonId id, std::string_view public_key) {
+  for (const auto& disk : load_tombstone(records, id).disks) {
+    if (!has_public_key(*disk->daemon, public_key)) continue;
     return make_error(kFailedPrecondition, "public_key", "public_key is the key of the disk that epoch ", disk->epoch,
                       " retired; generate a new key, or return that disk with daemon.restore_disk");
   }
   return {};
+}
+
+Status check_key_is_new(const RecordReader& records, const fb::DaemonT& daemon, std::string_view public_key) {
+  if (!daemon.instance_id.empty() && has_public_key(daemon, public_key)) {
+    return make_error(kFailedPrecondition, "public_key", "public_key is the current key of daemon ", daemon.id,
+                      ", with which the old disk could still boot; generate a new key");
+  }
+  return check_key_is_not_retired(records, daemon.id, public_key);
 }
 
 const CommandFamily kRetiredDiskCommands{"Lost and retired disks", kRetiredDiskTypes};

@@ -9,11 +9,14 @@ namespace clustermap::module {
 // the preconditions of that step to the request.
 Status retire_disk(Transaction& transaction, const Command& command, DaemonId id, bool is_removal);
 
-// The CommandType::estimate_fuel of a command that writes the tombstone of its `id`.
+// The CommandType::estimate_fuel of a command that reads or writes the tombstone of its `id`.
 void estimate_tombstone_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate);
 
-// Returns `failed_precondition` if the current or a retired disk of `daemon` has booted with `public_key`, because that
-// disk could then boot as its own successor.
+// Every command that gives a daemon a key calls it. Returns `failed_precondition` if `public_key` is that of a retired
+// disk of daemon `id`, which could then boot as its own successor, and count as a copy for its own release.
+Status check_key_is_not_retired(const RecordReader& records, DaemonId id, std::string_view public_key);
+
+// As check_key_is_not_retired(), and also fails if the current disk of `daemon` has booted with `public_key`.
 Status check_key_is_new(const RecordReader& records, const fb::DaemonT& daemon, std::string_view public_key);
 
 }  // namespace clustermap::module

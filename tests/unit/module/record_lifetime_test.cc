@@ -76,6 +76,7 @@ TEST_F(RecordLifetimeTest, RemovedDaemonLeavesTheActingSets) {
                             kControllerPrincipal);
   }
   json batch = make_batch({{{"type", "daemon.remove"}, {"id", 8}}, make_daemon_creation(8, 20, 20)});
+  batch["commands"][1]["public_key"] = make_public_key(100);
   batch["force"] = true;
   map.apply_valid_command(batch);
   EXPECT_EQ(list_field("/v1/acting-sets", "acting_sets"),

@@ -49,6 +49,20 @@ TEST_F(TombstoneTest, NoKeyWithWhichADiskHasBootedIsAcceptedAsNew) {
   EXPECT_EQ(replace_disk(2, 100), "failed_precondition public_key");
 }
 
+TEST_F(TombstoneTest, NoCommandGivesADaemonTheKeyOfAnUnreleasedDisk) {
+  const json old_key = {{"public_key", make_public_key(1)}};
+  json fields = {{"host", "host-0"}, {"rack", "rack-0"}, {"weight", 1}};
+  fields.update(old_key);
+  ASSERT_EQ(change_daemon("remove", 1), "applied");
+  EXPECT_EQ(change_daemon("create", 1, fields), "failed_precondition public_key");
+  fields["public_key"] = make_public_key(100);
+  ASSERT_EQ(change_daemon("create", 1, fields), "applied");
+  ASSERT_EQ(change_daemon("set_key", 1), "applied");
+  EXPECT_EQ(change_daemon("set_key", 1, old_key), "failed_precondition public_key");
+  ASSERT_EQ(change_daemon("release_disk", 1), "applied");
+  EXPECT_EQ(change_daemon("set_key", 1, old_key), "applied");
+}
+
 TEST_F(TombstoneTest, ReleaseNeedsForceWithoutReportsAndEndsTheWaiting) {
   ASSERT_EQ(replace_disk(2, 100), "applied");
   const uint64_t retirement_epoch = map.epoch;
