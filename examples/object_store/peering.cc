@@ -211,10 +211,10 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
 std::map<DaemonId, bool> Peering::list_missing_daemons(Epoch first_epoch, const ClusterMap& first_known_map,
                                                        const ClusterMap& map) const {
   const Epoch first_known_epoch = first_known_map.get_epoch();
-  const auto has_answered_throughout = [&](DaemonId id) {
-    return copies_.contains(id) && copies_.at(id).created_epoch <= first_epoch &&
+  const auto has_answered_throughout = [&](DaemonId id, Epoch since_epoch) {
+    return copies_.contains(id) && copies_.at(id).created_epoch <= since_epoch &&
            std::ranges::none_of(copies_.at(id).absences, [&](const auto& absence) {
-             return absence.first < first_known_epoch && first_epoch < absence.second;
+             return absence.first < first_known_epoch && since_epoch < absence.second;
            });
   };
   std::map<DaemonId, bool> is_lost_by_id;
@@ -223,8 +223,10 @@ std::map<DaemonId, bool> Peering::list_missing_daemons(Epoch first_epoch, const 
   };
   // A removed disk is lost unless it has a tombstone.
   for (const DaemonId id : list_removed_daemons(first_epoch, first_known_map, map)) add_daemon(id, true);
+  // If no answering disk has a copy, a retired one may have the only copy, however early it was retired.
+  const Epoch started_epoch = copies_.at(find_newest_copy()).started_epoch;
   for (const clustermap::Tombstone& tombstone : map.list_tombstones()) {
-    if (tombstone.epoch > first_epoch && !has_answered_throughout(tombstone.id))
+    if (tombstone.epoch > started_epoch && !has_answered_throughout(tombstone.id, started_epoch))
       add_daemon(tombstone.id, tombstone.is_lost);
   }
   for (const clustermap::DaemonInfo& daemon : map.list_daemons()) {
@@ -240,7 +242,7 @@ std::map<DaemonId, bool> Peering::list_missing_daemons(Epoch first_epoch, const 
         has_booted_before(daemon.id, std::min(copy->second.created_epoch, first_known_epoch));
     // A daemon that was created again after a restore records an absence, because its record names no process.
     const bool is_new = (!first_daemon || first_daemon->up_from_epoch == 0) && !has_replaced_disk;
-    if (!is_new && !has_answered_throughout(daemon.id))
+    if (!is_new && !has_answered_throughout(daemon.id, first_epoch))
       add_daemon(daemon.id, map.is_daemon_lost(daemon.id, first_epoch));
   }
   return is_lost_by_id;
