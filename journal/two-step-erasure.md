@@ -45,5 +45,4 @@ It needs no list of copies, no placement index and no hold, and a late result is
 A PG whose last interval had two daemons, one restarted and one dead, now waits for `mark-lost`, where it waited ten minutes for
 the mark-out. After a restore, every daemon must answer or be marked lost.
 
-A declaration of loss in a backup survives the restore. If that daemon returned in the hidden epochs, served alone and failed
-again, peering does not wait for it.
+At first a declaration of loss survived a restore: [restore-excuses-no-disk.md](restore-excuses-no-disk.md).

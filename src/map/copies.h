@@ -9,10 +9,14 @@
 // What the module and the controller must agree on when they judge which copies a daemon may hold.
 namespace clustermap::map {
 
+// The `instance_id` of a disk that had not booted in the source of a restore, and may have in the hidden epochs.
+inline constexpr std::string_view kUnknownInstanceId = "unknown";
+
 // False for a disk that has not booted or never been used since its creation or replacement.
 inline bool may_hold_data(const fb::Daemon& daemon) {
-  return !to_view(daemon.instance_id()).empty() &&
-         (!daemon.is_empty() || daemon.fullness() != fb::Fullness::Unreported);
+  const std::string_view instance_id = to_view(daemon.instance_id());
+  return instance_id == kUnknownInstanceId ||
+         (!instance_id.empty() && (!daemon.is_empty() || daemon.fullness() != fb::Fullness::Unreported));
 }
 
 inline constexpr size_t kMaxFormerClassCount = 16;

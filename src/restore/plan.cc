@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include "base/check.h"
+#include "map/copies.h"
 #include "map/keys.h"
 #include "map/revocation_record.h"
 #include "map/token_hash.h"
+#include "map/tombstones.h"
 #include "module/indexes.h"
 #include "protocol/generation_records.h"
 
@@ -234,6 +236,48 @@ void skip_pool_ids(Plan& plan) {
   plan.records.put_record(module::kTotalsKey, map::encode_record(totals));
 }
 
+// Returns the part of a declaration of loss that covers only the boots before that of `up_from_epoch`.
+EpochNumber limit_lost_epoch(EpochNumber lost_epoch, EpochNumber up_from_epoch) {
+  return std::min<uint64_t>(lost_epoch, std::max<uint64_t>(up_from_epoch, 1) - 1);
+}
+
+// Any disk may have booted in the hidden epochs and hold the only copy of a write, so the source proves of none that
+// it is lost, unused or retired.
+void assume_hidden_boots(Plan& plan) {
+  std::set<DaemonId> lost_ids;
+  visit_records<fb::Daemon>(plan.records, map::kDaemonPrefix, [&](std::string_view key, const fb::Daemon& record) {
+    fb::DaemonT daemon = map::unpack_record(record);
+    const bool is_lost = !daemon.up && daemon.lost_epoch > daemon.up_from_epoch;
+    const bool is_unused = !daemon.up && daemon.instance_id.empty() && !daemon.public_key.empty();
+    if (!is_lost && !is_unused) return;
+    if (is_lost) lost_ids.insert(daemon.id);
+    if (is_unused) daemon.instance_id = map::kUnknownInstanceId;
+    daemon.lost_epoch = limit_lost_epoch(daemon.lost_epoch, daemon.up_from_epoch);
+    daemon.version = plan.counters.command_index;
+    plan.records.put_record(key, map::encode_record(daemon));
+  });
+  visit_records<fb::Tombstone>(
+      plan.records, map::kTombstonePrefix, [&](std::string_view key, const fb::Tombstone& record) {
+        fb::TombstoneT tombstone = map::unpack_record(record);
+        if (tombstone.disks.empty()) return;
+        if (map::are_all_disks_lost(record)) lost_ids.insert(tombstone.id);
+        for (const auto& disk : tombstone.disks) {
+          tombstone.lost_epoch = limit_lost_epoch(tombstone.lost_epoch, disk->daemon->up_from_epoch);
+          disk->daemon->lost_epoch = limit_lost_epoch(disk->daemon->lost_epoch, disk->daemon->up_from_epoch);
+        }
+        // Peering asks every daemon that has a record, but a removed one only about the epochs before its tombstone's.
+        if (!plan.records.find_record(map::make_daemon_key(tombstone.id)))
+          tombstone.disks.back()->epoch = plan.counters.epoch;
+        tombstone.version = plan.counters.command_index;
+        plan.records.put_record(key, map::encode_record(tombstone));
+      });
+  if (lost_ids.empty()) return;
+  plan.warnings.push_back(
+      fmt::format("daemons {} are no longer marked lost, because they may have served after the source; start them, "
+                  "or repeat `clustermapctl daemon mark-lost`",
+                  fmt::join(lost_ids, ",")));
+}
+
 void start_restoring(Plan& plan) {
   const Selection& selection = plan.selection;
   pb::RestoreState state;
@@ -274,6 +318,7 @@ Result<Plan> plan_restore(const Evidence& evidence, const Decisions& decisions, 
   add_revocations(plan, revocations);
   register_owners(plan, replace_tokens(plan, environment.admin_token_sha256));
   skip_pool_ids(plan);
+  assume_hidden_boots(plan);
   start_restoring(plan);
   return plan;
 }

@@ -34,6 +34,7 @@ struct Plan {
 // - Its members are the listed ones, and every other member that an input shows is revoked.
 // - It has the revocations of every input.
 // - Its only token with a secret is the one of `environment`.
+// - It shows no disk as lost or unused, since each may have booted in the epochs that it hides.
 // - Its counters and its generation's number exceed the clock, and all that `evidence` shows.
 // Returns an error that asks for a decision if `decisions` lack one that is needed.
 Result<Plan> plan_restore(const Evidence& evidence, const Decisions& decisions, const Environment& environment);

@@ -68,19 +68,50 @@ def test_pg_waits_for_the_daemons_to_which_it_moved_in_the_lost_epochs(store):
     assert store.client.read_object("object0") == value
 
 
-def test_daemon_that_was_marked_lost_before_the_backup_does_not_block_peering(store):
-    store.start(pg_count=1)
-    primary = store.get_primary("object0")
-    lost_id = min(set(range(len(store.daemons))) - set(store.get_placement("object0")["acting"]))
-    stop_daemons(store, [store.daemons[lost_id]])
-    store.apply_command("daemon.mark_lost", id=lost_id, force=True)
-    stop_daemons(store, [primary])
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize("state", ["lost", "removed", "unused"])
+def test_pg_waits_for_a_disk_that_the_backup_excuses_and_that_has_served_since(store, state, is_lost):
+    store.start(pg_count=1, flags=["nodown"])
+    placement = {"pool": POOL_NAME, "pg": 0}
+    store.apply_command("override.set", **placement, daemons=[0, 2, 4])
+    store.wait_until_clean()
+    old_value, daemon = store.client.read_object("object0"), store.daemons[7]
+    if state == "unused":
+        store.daemons.append(daemon := Daemon(store, 8, has_agent=False))
+    else:
+        stop_daemons(store, [daemon])
+        store.apply_command("daemon.mark_lost", id=7, force=True)
+    if state == "removed":
+        store.apply_command("daemon.remove", id=7, force=True)
+        stop_daemons(store, [store.daemons[4]])  # The PG peers after the removal.
+        store.start_daemons([store.daemons[4]])
+        store.wait_until_clean()
+    backup_file = save_backup(store)
+
+    if state == "removed":
+        store.apply_command("daemon.restore_disk", id=7)
+    store.start_daemons([daemon])
+    store.apply_command("pool.update", name=POOL_NAME, min_size=1, force=True)
+    store.apply_command("override.set", **placement, daemons=[daemon.id, 2, 4])
+    store.wait_until_clean()
+    stop_daemons(store, [store.daemons[2], store.daemons[4]])
     value = store.client.write_object("object0")
-    restore_map(store, save_backup(store))
-    store.start_daemons([primary])
+    daemon.kill()
+
+    restore_map(store, backup_file)
+    stop_daemons(store, [store.daemons[2], store.daemons[4]])
+    store.start_daemons([store.daemons[2], store.daemons[4]])
+    if state == "unused":
+        store.apply_command("daemon.remove", id=8, force=True)
     resume_io(store)
-    wait_until(lambda: store.list_results(type="get", name="object0"), "the end of peering")
-    assert store.client.read_object("object0") == value
+    store.wait_for_blocked_pg(f"it needs all but 0 of the daemons [{daemon.id}]")
+    if is_lost:
+        store.apply_command("daemon.mark_lost", id=daemon.id, force=True)
+    else:
+        if state != "lost":
+            store.apply_command("daemon.restore_disk", id=daemon.id)
+        store.start_daemons([daemon])
+    assert store.client.read_object("object0") == (old_value if is_lost else value)
 
 
 def test_disk_snapshot_loses_no_write_of_the_lost_epochs(store):

@@ -120,8 +120,31 @@ def test_pg_does_not_start_empty_after_all_but_one_of_its_disks_were_replaced(st
         store.apply_command("daemon.mark_lost", id=daemon_id, force=True)
         store.daemons[daemon_id].replace_disk()
     start_daemons(store, 0, 4)
-    restore_current_backup(store)
-    assert_pg_waits_for_daemon_2(store, value)
+    restore_map(store, save_backup(store))
+    for daemon_id in (0, 4):
+        store.apply_command("daemon.mark_lost", id=daemon_id, force=True)
+    resume_io(store)
+    assert_pg_waits_for_daemon_2(store, value, "[0,2,4]")
+
+
+@pytest.mark.parametrize("discard_intervals", [trim_and_restart_primary, restore_current_backup])
+def test_pg_does_not_start_empty_while_only_a_tombstone_has_its_data(store, discard_intervals):
+    value, holder = store.client.write_object(NAME), store.daemons[2]
+    directory = holder.directory
+    stop_daemons(store, 0, 2, 4)
+    for daemon_id in (0, 2, 4):
+        store.daemons[daemon_id].replace_disk()
+    start_daemons(store, 0, 2, 4)
+    discard_intervals(store)
+    assert wait_for_end_of_peering(store, "[0,2,4]") is True
+    stop_daemons(store, 2)
+    store.apply_command("daemon.restore_disk", id=2)
+    store.apply_command("daemon.release_disk", id=2, force=True)
+    holder.directory, holder.key_file = directory, None
+    start_daemons(store, 2)
+    for daemon_id in (0, 4):
+        store.apply_command("daemon.mark_lost", id=daemon_id, force=True)
+    assert store.client.read_object(NAME) == value
 
 
 def test_replaced_disk_of_a_daemon_that_was_added_after_the_backup_is_no_answer(store):

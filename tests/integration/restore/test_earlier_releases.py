@@ -23,14 +23,26 @@ def load_fixture(create_cluster, tmp_path, archive):
     return cluster, expected, tmp_path / "fixture"
 
 
+def assume_hidden_boot(daemon):
+    """Returns the item as a restore rewrites it, if its disk is lost or has not booted."""
+    is_lost = daemon.get("lost_epoch", 0) > daemon["up_from_epoch"]
+    is_unused = daemon["public_key"] and not daemon["addresses"]
+    if is_unused:
+        daemon = daemon | {"instance_id": "unknown"}
+    if is_lost:
+        daemon = daemon | {"lost_epoch": daemon["up_from_epoch"] - 1}
+    return {name: value for name, value in daemon.items() if name != "version" or not (is_lost or is_unused)}
+
+
 def check_restored_cluster(cluster, inputs, expected_records):
     restore_cluster(cluster, *inputs, "--members", 1, finishes=False)
     (member,) = cluster.members
     for path in expected_records.keys() - REPLACED_PATHS:
-        items = list_items(member, f"/v1/{path}")
+        items, expected_items = list_items(member, f"/v1/{path}"), expected_records[path]
         if path == "daemons":
             items = [member.get(f"/v1/daemons/{item['id']}").json["item"] for item in items]
-        assert contains_fields(items, expected_records[path]), path
+            expected_items = list(map(assume_hidden_boot, expected_items))
+        assert contains_fields(items, expected_items), path
     for path, field in (("tokens", "name"), ("revocations", "subject")):
         assert {item[field] for item in expected_records.get(path, [])} <= set(list_values(cluster, path, field))
     upgrade = member.get("/v1/upgrade").json
