@@ -1,21 +1,18 @@
 """Until the finalization, a revocation is acknowledged only once a majority has it where release 0.5 restores from."""
 
-import os
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from harness import wait_until
+from harness.releases import OLD_PROGRAM, requires_release
 from harness.restores import erase_member
 from harness.tokens import create_token
 from harness.upgrades import replace_program, switch_module
 
-RELEASE_DIRECTORY = os.environ.get("CLUSTERMAP_RELEASE_DIRECTORY")
-OLD_PROGRAM = str(Path(RELEASE_DIRECTORY or "").absolute() / "bin/clustermapd")
 REVOCATION = {"type": "token.revoke", "name": "leaked"}
 
-pytestmark = pytest.mark.skipif(RELEASE_DIRECTORY is None, reason="needs the programs of the previous release")
+pytestmark = requires_release
 
 
 def create_mixed_cluster(create_cluster, old_count):
@@ -29,20 +26,40 @@ def create_mixed_cluster(create_cluster, old_count):
     return cluster, secret
 
 
+def block_token_files(members):
+    """Returns the paths of the files. A directory at each makes every write of it fail."""
+    files = [member.directory / "tokens.bin" for member in members]
+    for file in files:
+        file.unlink()
+        file.mkdir()
+    return files
+
+
 @pytest.mark.parametrize("old_count", [0, 1, 2])
 @pytest.mark.parametrize("answering_index", [0, 2])
 def test_member_that_fails_to_write_the_file_does_not_count(create_cluster, old_count, answering_index):
     cluster, _ = create_mixed_cluster(create_cluster, old_count)
     answering_member = cluster.members[answering_index]
-    files = [member.directory / "tokens.bin" for member in cluster.members if member is not answering_member]
-    for file in files:
-        # A directory at its path makes each write of the file fail.
-        file.unlink()
-        file.mkdir()
+    files = block_token_files(member for member in cluster.members if member is not answering_member)
     assert answering_member.send_command(REVOCATION, request_id="revocation").status == 504
     files[-1].rmdir()
     wait_until(lambda: answering_member.send_command(REVOCATION, request_id="revocation").status == 200, "the answer")
     assert b"leaked" not in files[-1].read_bytes()
+
+
+def test_retry_without_quorum_acknowledges_no_unrecorded_revocation(create_cluster):
+    cluster, secret = create_mixed_cluster(create_cluster, old_count=1)
+    *failing_members, member = cluster.members
+    block_token_files(failing_members)
+    response = member.send_command(REVOCATION, request_id="revocation")
+    assert response.status == 504 and "members 1, 2 have not confirmed" in response.json["error"]["message"]
+    assert member.get("/v1/status", token=secret).status == 401
+    fence = {"type": "blocklist.add", "address": "192.0.2.1"}
+    assert member.send_command(fence, request_id="fence").status == 200
+    cluster.kill_nodes(failing_members)
+    wait_until(lambda: member.get("/v1/flags").json["stale"], "the loss of quorum")
+    assert member.send_command(fence, request_id="fence").status == 200
+    assert member.send_command(REVOCATION, request_id="revocation").status == 504
 
 
 def test_previous_release_restores_a_revocation_from_the_file_of_this_one(create_cluster, tmp_path):
