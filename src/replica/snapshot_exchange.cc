@@ -59,7 +59,6 @@ void SnapshotExchange::send_chunk(MemberId receiver_id, const pb::TransferReques
   pb::PeerMessage message;
   if (chunk) {
     if (chunk->has_state()) upload.snapshot_history_bytes = count_history_bytes();
-    // A receiver of release 0.5 tells restores apart by this.
     if (has_state()) chunk->set_restored_pool_id(store_.get_state().restored_pool_id());
     upload.splitter.split_chunk(request, *chunk);
     *message.mutable_transfer_chunk() = std::move(*chunk);
@@ -137,7 +136,10 @@ std::optional<store::TransferReceiver::Completion> SnapshotExchange::handle_chun
   download_->activity_time = context_.now;
   if (!is_complete) return std::nullopt;
   // A sender that has lost its disk has nothing to copy.
-  if (chunk.has_state() && chunk.state().applied_index() == 0) {
+  const bool is_sender_empty = !chunk.has_restored_pool_id();
+  // Without a state, the request has no chain hash by which the sender could detect another log.
+  has_foreign_rows_ |= !is_sender_empty && !has_state() && !store_.try_record_import_origin(chunk.restored_pool_id());
+  if (is_sender_empty || has_foreign_rows_) {
     download_.reset();
     return std::nullopt;
   }

@@ -15,8 +15,7 @@ class SnapshotExchange {
   SnapshotExchange(const Context& context, store::StateStore& store, uint64_t random_seed)
       : context_(context), store_(store), random_(random_seed), backfill_(context, store.get_history(), random_()) {}
 
-  // During a download, changes to `sender_id` only if the current sender is silent, or if the store is empty and
-  // `sender_id` has a later ballot.
+  // During a download, changes to `sender_id` only if the current sender is silent.
   void start_download(MemberId sender_id);
   void handle_request(MemberId receiver_id, pb::TransferRequest request);
   void handle_keepalive(MemberId receiver_id);
@@ -33,6 +32,8 @@ class SnapshotExchange {
   // The receivers of this member's snapshots will need the log after this index.
   paxos::LogIndex get_releasable_index() const;
   bool is_receiving() const { return download_.has_value(); }
+  // The store holds a part of another log than the sender's. Its owner must archive it, and start a new Node.
+  bool has_foreign_rows() const { return has_foreign_rows_; }
   // Whether a gap of the history has shrunk since the last call, so that the store's state must be written.
   bool take_state_change() { return std::exchange(is_state_changed_, false); }
 
@@ -78,6 +79,7 @@ class SnapshotExchange {
   std::map<MemberId, Duration> refusal_times_;
   HistoryBackfill backfill_;  // Runs only between downloads.
   bool is_state_changed_ = false;
+  bool has_foreign_rows_ = false;
 };
 
 }  // namespace clustermap::replica

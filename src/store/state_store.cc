@@ -140,6 +140,15 @@ void StateStore::write_state() {
 
 StateSnapshot StateStore::take_snapshot() const { return {state_, sealed_, parse_row<pb::WriteSet>(unsealed_writes_)}; }
 
+bool StateStore::try_record_import_origin(uint32_t restored_pool_id) {
+  // Release 0.5 uses the same row, so a download may continue across an upgrade or a rollback.
+  constexpr const char* kImportOriginKey = "import_origin";
+  const std::string origin = encode_number(restored_pool_id);
+  if (!import_origin_) import_origin_ = buffer_.find_row(Table::kState, kImportOriginKey);
+  if (!import_origin_) buffer_.put_row(Table::kState, kImportOriginKey, import_origin_.emplace(origin));
+  return import_origin_ == origin;
+}
+
 void StateStore::install_snapshot(StateSnapshot snapshot) {
   CHECK_INVARIANT(snapshot.sealed.epoch == snapshot.state.epoch() && snapshot.state.epoch() >= state_.epoch() &&
                   snapshot.state.installed_command_index() >= state_.installed_command_index());

@@ -47,6 +47,9 @@ class StateStore {
   void write_state();
 
   StateSnapshot take_snapshot() const;
+  // Call it before an empty store imports rows. Returns false if it has rows of a sender with another
+  // `restored_pool_id`. Before the first generation, nothing else distinguishes the logs that a restore has separated.
+  bool try_record_import_origin(uint32_t restored_pool_id);
   void install_snapshot(StateSnapshot snapshot);
 
  private:
@@ -65,6 +68,7 @@ class StateStore {
   uint64_t stored_format_version_ = kFormatVersion;
   uint64_t unsealed_row_count_ = 0;
   std::optional<std::string> next_sampled_key_;  // That of the newest stored epoch, once it has been read.
+  std::optional<std::string> import_origin_;
 };
 
 EpochNumber read_stored_epoch(const Database& database);

@@ -54,6 +54,11 @@ Server::Exit Server::run_event_loop() {
   return shutdown_deadline_ ? Exit::kTerminated : Exit::kRestart;
 }
 
+std::optional<pb::GenerationStamp> Server::get_superseding_stamp() const {
+  const GenerationGuard& guard = node_.get_generation_guard();
+  return node_.get_snapshot_exchange().has_foreign_rows() ? guard.get_stamp() : guard.get_superseding_stamp();
+}
+
 store::DiskDatabase::Handlers Server::make_database_handlers() {
   return {.on_progress =
               [this](store::WriteProgress progress) {

@@ -23,7 +23,8 @@ class Server final : private Host {
   // The constructor and run_event_loop() throw store::CorruptionError if they find the store damaged.
   Server(const NodeConfig& config, NodeOptions options);
   Exit run_event_loop();
-  const auto& get_superseding_stamp() const { return node_.get_generation_guard().get_superseding_stamp(); }
+  // If it is present, the caller must archive the store, and pass it to the next Server as `adopted_stamp`.
+  std::optional<pb::GenerationStamp> get_superseding_stamp() const;
 
  private:
   int64_t get_unix_time_ms() override { return net::get_unix_time_ms(); }

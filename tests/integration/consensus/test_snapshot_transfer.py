@@ -16,7 +16,13 @@ from harness.replica_connection import list_warning_codes
 from harness.subscribers import grant_client
 from harness.tokens import hash_token
 from harness.upgrades import replace_program
-from integration.consensus.support import make_attribute_command, send_batch, set_attributes, start_behind_links
+from integration.consensus.support import (
+    download_from_second_sender,
+    make_attribute_command,
+    send_batch,
+    set_attributes,
+    start_behind_links,
+)
 
 
 def create_lagging_cluster(create_cluster, is_upgrade_pending=False):
@@ -137,3 +143,7 @@ def test_snapshot_finishes_on_a_link_that_needs_seconds_for_each_megabyte(create
         links = start_behind_links(cluster, stack, 500_000)
         cluster.wait_for_convergence()
         assert sum(link.forwarded_bytes for link in links) >= 5 * 200 * 3000, "the snapshot bypassed the links"
+
+
+def test_empty_member_continues_its_download_from_another_sender(create_cluster):
+    download_from_second_sender(create_cluster(settings={"replica": {"retained_log_bytes": 2000}}), "clustermapd")
