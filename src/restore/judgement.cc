@@ -101,7 +101,11 @@ EpochNumber get_highest_conflicting_epoch(const Judgement& judgement) {
 }
 
 Step make_cache_step(const Judgement& judgement) {
-  const Answer& answer = judgement.conflicts.front();
+  // No file may have the newest epoch, if only a relay or a client with a part of the map holds it.
+  const auto cached_answer = std::ranges::find_if(judgement.conflicts, [&](const Answer& other) {
+    return has_whole_map(other) && other.position().epoch() > judgement.state.source_epoch();
+  });
+  const Answer& answer = cached_answer == judgement.conflicts.end() ? judgement.conflicts.front() : *cached_answer;
   const std::string source =
       has_whole_map(answer)
           ? fmt::format("the cache directory of {} on host {}", answer.subscriber(), answer.host())

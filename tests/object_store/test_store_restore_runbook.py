@@ -25,7 +25,7 @@ def read_runbook():
 def run_runbook(member, members):
     cluster = member.cluster
     assignments, commands = read_runbook()
-    assert len(commands) <= MAX_COMMAND_COUNT
+    assert sum(command.count("clustermap") for command in commands) <= MAX_COMMAND_COUNT
     environment = Clustermapctl(cluster).environment
     environment["PATH"] = f"{BINARY_DIRECTORY.resolve()}:{environment['PATH']}"
     directory = cluster.directory / "admin-machine"
@@ -49,14 +49,14 @@ def test_every_acknowledged_object_is_served_and_the_fence_stays(create_cluster)
         store.wait_until_clean()
         cluster.wait_for_convergence()
         lost_members, remaining_members = cluster.members[:3], cluster.members[3:]
-        cluster.kill_nodes(lost_members)
-        for member in lost_members:
-            erase_member(member)
-        wait_for_warning(remaining_members[0], "no_quorum")
-        # The daemons serve by peering during the outage.
-        values = [store.client.write_object(name) for name in store.names]
-
-        run_runbook(max(remaining_members, key=lambda member: member.get_status()["epoch"]), "4,5")
+        with store.run_workload([f"in-flight{index}" for index in range(5)]):
+            cluster.kill_nodes(lost_members)
+            for member in lost_members:
+                erase_member(member)
+            wait_for_warning(remaining_members[0], "no_quorum")
+            # The daemons serve by peering during the outage.
+            values = [store.client.write_object(name) for name in store.names]
+            run_runbook(max(remaining_members, key=lambda member: member.get_status()["epoch"]), "4,5")
         assert store.get_json("/v1/restore")["outcome"] == "complete"
         assert [store.client.read_object(name) for name in store.names] == values
         store.client.write_object("object0")

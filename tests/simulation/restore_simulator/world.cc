@@ -128,7 +128,8 @@ bool World::try_feed_daemon(Daemon& daemon) const {
       !check_generation_order(read_generation(daemon.cache.records), read_generation(state.records)) ||
       (state.epoch == daemon.cache.epoch && state.hash != daemon.cache.hash))
     return false;
-  daemon.previous_cache = std::exchange(daemon.cache, {state.epoch, state.hash, state.records});
+  if (daemon.cache.epoch != state.epoch) daemon.previous_cache = daemon.cache;
+  daemon.cache = {state.epoch, state.hash, state.records};
   daemon.cache.records.copy_section(Section::kSystem, {});
   daemon.high_water_mark = state.epoch;
   daemon.has_reliable_mark = true;
@@ -327,6 +328,10 @@ void World::lose_majority() {
     if (draw_chance(40)) directory = {};
     if (draw_chance(30)) directory = {.counters = directory.counters, .revocations = directory.revocations};
     if (draw_chance(10)) directory = {.store = draw_element(copies)};
+  }
+  // The daemons' disks were too slow or too full for the last epoch, so only their high-water marks show it.
+  if (draw_chance(15)) {
+    for (auto& [id, daemon] : daemons) daemon.cache = daemon.previous_cache;
   }
   advance_time(2000, draw_chance(50) ? 20'000 : 36'000'000);
 }

@@ -155,6 +155,12 @@ TEST_F(JudgementTest, AConflictNamesTheHostWithTheNewestWholeMapUntilItIsDiscard
   EXPECT_TRUE(finish_restore({.discarded_epoch = 1110, .incomplete_outcome = loss}));
 }
 
+TEST_F(JudgementTest, TheNewestWholeMapIsNamedAlthoughAPartialOneIsNewer) {
+  add_answer(make_generation(20), 1111, "filtered-host").set_sections(to_mask(Section::kPools));
+  add_answer(make_generation(20), 1110, "storage-host");
+  EXPECT_THAT(list_next_steps(judge_restore(records_, report_)).at(0).effect, HasSubstr("on host storage-host"));
+}
+
 TEST_F(JudgementTest, AConflictBelowTheSourceAsksForNoOtherRestore) {
   confirm_all_daemons();
   add_answer(make_generation(10), 105);
