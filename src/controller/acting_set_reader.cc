@@ -1,6 +1,7 @@
 #include "controller/acting_set_reader.h"
 
 #include "protocol/past_epoch.h"
+#include "protocol/quarantine.h"
 
 namespace clustermap::controller {
 namespace {
@@ -19,7 +20,7 @@ void ActingSetHistory::add_set(const PastActingSet& set) {
 
 // One thread at a time uses it.
 struct ActingSetReader::Scan {
-  // Moves back by `page_epoch_count`. Returns false unless the pages lead to `records`.
+  // Moves back by `page_epoch_count`. Returns false unless the pages lead to `records`, and have no quarantined record.
   bool rewind_page(const pb::HistoryPage& delta_page, const pb::HistoryPage& rewind_page) {
     RecordSet first_records = records;
     for (const std::string& encoded : rewind_page.previous_records()) {
@@ -34,7 +35,11 @@ struct ActingSetReader::Scan {
     }
     epoch = epoch - page_epoch_count;
     PlacementVersion version{epoch, first_records};
-    for (const pb::EpochDelta& delta : delta_page.deltas()) version = add_delta(version, delta);
+    if (!check_placement_inputs(first_records)) return false;
+    for (const pb::EpochDelta& delta : delta_page.deltas()) {
+      if (std::ranges::any_of(delta.writes(), is_quarantined, &pb::Write::value)) return false;
+      version = add_delta(version, delta);
+    }
     const bool is_consistent = std::ranges::all_of(kPlacementSections, [&](Section section) {
       return version.sections.get_section_digest(section) == records.get_section_digest(section);
     });

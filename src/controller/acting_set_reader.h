@@ -27,7 +27,7 @@ using ActingSetHistories = std::map<std::pair<uint32_t, uint32_t>, ActingSetHist
 class ActingSetReader {
  public:
   using RequestSender = std::function<void(pb::ReplicaRequest, ReplicaClient::ReplyHandler)>;
-  // Gets nullopt if an epoch is trimmed or unreadable.
+  // Gets nullopt if an epoch is trimmed or unreadable, or has a quarantined record.
   using ResultHandler = std::function<void(std::optional<ActingSetHistories>)>;
 
   // Computes the placements on `background`.

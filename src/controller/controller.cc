@@ -11,11 +11,11 @@
 #include "controller/blocklist_expiry.h"
 #include "controller/liveness_tracker.h"
 #include "controller/peering_tracker.h"
-#include "controller/quarantine_monitor.h"
 #include "controller/relay_clocks.h"
 #include "controller/source_tracker.h"
 #include "controller/split_stepper.h"
 #include "controller/status_monitor.h"
+#include "protocol/quarantine.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::controller {
@@ -96,7 +96,22 @@ class Controller {
     add_epoch(std::move(keys));
   }
 
-  void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys) {
+  // Returns true if placements have just begun or ceased to lack a quarantined record.
+  bool update_placement_inputs() {
+    const bool has_inputs = static_cast<bool>(check_placement_inputs(records_));
+    if (std::exchange(has_placement_inputs_, has_inputs) == has_inputs) return false;
+    peering_.set_cleanup_suspended(!has_inputs);
+    status_.set_suspended(!has_inputs);
+    return true;
+  }
+
+  void add_epoch(std::optional<std::vector<std::string_view>> changed_keys) {
+    const auto is_input = [](std::string_view key) {
+      return contains_key(to_mask(Section::kTopology) | to_mask(Section::kPools), key);
+    };
+    // The epochs that had a quarantined record count as skipped, so that their placements do not outlast its repair.
+    if ((!changed_keys || std::ranges::any_of(*changed_keys, is_input)) && update_placement_inputs())
+      changed_keys.reset();
     peering_.add_epoch(replica_.get_state().records, replica_.get_state().epoch, changed_keys, get_service_time());
     status_.add_epoch(changed_keys, get_service_time());
   }
@@ -126,7 +141,7 @@ class Controller {
       replica_.send_routed_message(message.source(), pb::ROLE_RELAY, probe);
     }
     // The gateway reports a query without an answer as `unavailable`.
-    if (!batch.has_query() || !is_leading() || !quarantine_.can_answer_queries()) return;
+    if (!batch.has_query() || !is_leading() || !has_placement_inputs_) return;
     status_.answer_query(batch.query(), [this, source = message.source()](pb::ControllerAnswer answer) {
       pb::GatewayMessage payload;
       *payload.mutable_controller_answer() = std::move(answer);
@@ -155,7 +170,6 @@ class Controller {
       tracker_.scan_daemons(now);
       // Releases old versions while no epoch arrives, and the memory of a replica process that was replaced.
       add_epoch(std::vector<std::string_view>());
-      if (quarantine_.check_repair()) raise(SIGTERM);  // The supervisor starts a process with correct placements.
     }
     if (!is_leader) return;
     status_.advance_time(now);
@@ -252,7 +266,7 @@ class Controller {
 
   ReplicaClient replica_;
   const RecordSet& records_;
-  QuarantineMonitor quarantine_{records_};
+  bool has_placement_inputs_ = true;  // See check_placement_inputs().
   RelayClocks relay_clocks_;
   feed::TimePoint leadership_start_time_ = os::BootClock::now();
   LivenessTracker tracker_;

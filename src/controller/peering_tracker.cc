@@ -81,6 +81,7 @@ void PeeringTracker::clear_notices() {
 }
 
 std::optional<map::DaemonList> PeeringTracker::clean_acting_set(const fb::Pool& pool, const map::ActingSet& set) {
+  if (is_cleanup_suspended_) return std::nullopt;
   const Result<map::Placement> placement = locator_.locate_pg(pool, set.pg);
   if (!placement) return std::nullopt;
   if (placement->temporary_acting.empty() || set.daemons == placement->daemons) return map::DaemonList();

@@ -43,6 +43,9 @@ class PeeringTracker {
                  const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now);
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
   void clear_notices();
+  // While placements lack a quarantined record, a set that is needed may look redundant. A daemon's request stays safe,
+  // because it has the hash of its mapping.
+  void set_cleanup_suspended(bool is_suspended) { is_cleanup_suspended_ = is_suspended; }
 
   // Call it on every tick; `epoch` is that of the records. If it returns commands, handle_answers() must follow.
   std::vector<Command> take_batch(EpochNumber epoch, ServiceTime now);
@@ -102,6 +105,7 @@ class PeeringTracker {
   EpochNumber result_epoch_ = 0;
   std::array<ServiceTime, kKindCount> resume_times_{};
   std::string growth_error_;
+  bool is_cleanup_suspended_ = false;
   std::string next_cleanup_key_;
   ServiceTime next_cleanup_time_{};
 };

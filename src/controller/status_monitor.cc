@@ -65,7 +65,7 @@ void StatusMonitor::track_unpeered_pgs(std::span<const PlacementVersion> version
 
 // One survey answers every query about usage, and one about risks, a command's if there is one.
 void StatusMonitor::start_survey() {
-  if (is_survey_running_ || !listening_start_) return;
+  if (is_survey_running_ || is_suspended_ || !listening_start_) return;
   std::vector<uint64_t> usage_query_ids;
   const pb::ControllerQuery* risk_query = nullptr;
   for (const auto& [query, on_answer] : queries_) {
@@ -128,6 +128,7 @@ bool StatusMonitor::is_pool_clean(PoolId pool_id, EpochNumber min_epoch) const {
 }
 
 std::optional<EpochNumber> StatusMonitor::get_oldest_needed_epoch() const {
+  if (is_suspended_) return 1;  // Any PG may be unclean.
   return has_listened_long_enough() ? std::optional(survey_.oldest_needed_epoch) : std::nullopt;
 }
 

@@ -44,6 +44,11 @@ class StatusMonitor {
     table_.remove_contradicted_reports(records_, entry);
   }
   void clear_notices();
+  // Call it when placements begin or cease to lack a quarantined record. In between, no PG is examined.
+  void set_suspended(bool is_suspended) {
+    is_suspended_ = is_suspended;
+    clear_notices();
+  }
   // Call it every second.
   void scan_reports(ServiceTime now);
   // Call it on every tick. Starts a survey if one is due.
@@ -88,6 +93,7 @@ class StatusMonitor {
   ServiceTime now_{};
   ServiceTime snapshot_time_{};  // When `history_` last lost its versions.
   int peering_query_count_ = 0;  // In progress.
+  bool is_suspended_ = false;
   bool is_survey_due_ = false;
   bool is_survey_running_ = false;
   ServiceTime resume_time_{};       // Before it, only a command's query starts a survey.

@@ -9,8 +9,6 @@
 #include <csetjmp>
 #include <csignal>
 #include <ctime>
-#include <mutex>
-#include <set>
 
 #include "base/decode_hook.h"
 #include "os/system_call.h"
@@ -57,8 +55,6 @@ struct Quarantine {
   FailureFile file;
   QuarantineScope role;
   std::string suspended_kind{};  // In `role`. Empty if there is none.
-  std::mutex mutex{};
-  std::set<std::string_view> refused_kinds{};  // Guarded by `mutex`.
 
   const ScopeFailures& get_role_failures() { return file.get_failures(role); }
 };
@@ -203,8 +199,6 @@ bool try_start_decoding(const char* kind, std::string_view value) {
   const ScopeFailures& failures = quarantine->get_role_failures();
   if (failures.get_count() > 0 && (failures.is_quarantined(hash) || quarantine->suspended_kind == kind)) {
     if (current_step != nullptr) throw std::runtime_error("it needs a record that is quarantined");
-    const std::lock_guard lock(quarantine->mutex);
-    quarantine->refused_kinds.insert(kind);
     return false;
   }
   restart_cpu_time();
@@ -327,12 +321,6 @@ void record_exception() {
 bool is_quarantined(std::string_view value) {
   return quarantine != nullptr && quarantine->get_role_failures().get_count() > 0 &&
          quarantine->get_role_failures().is_quarantined(hash_value(value));
-}
-
-bool has_refused_kind(std::string_view kind) {
-  if (quarantine == nullptr) return false;
-  const std::lock_guard lock(quarantine->mutex);
-  return quarantine->refused_kinds.contains(kind);
 }
 
 Status check_placement_inputs(const RecordReader& records) {

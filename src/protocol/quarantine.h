@@ -54,11 +54,8 @@ void finish_decoding();
 // exception ends the process.
 void record_exception();
 
-// Whether this process refuses to decode the record with `value`.
+// Whether the record with `value` is quarantined in this process's role, apart from a quarantine of its whole kind.
 bool is_quarantined(std::string_view value);
-
-// Whether this process has ever refused to decode a record of `kind`, which is that of decode_hook.
-bool has_refused_kind(std::string_view kind);
 
 // Returns `unavailable` while this process refuses to decode a record of the sections topology and pools in
 // `records`. An answer that is derived from all daemons or pools, such as that of a barrier, would silently omit it.

@@ -7,6 +7,8 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
+from harness.subscribers import create_daemon
+from harness.upgrades import get_warning_codes
 from object_store.store import POOL_NAME, SETTINGS, Store
 from object_store.fencing_support import (
     NAME,
@@ -26,18 +28,39 @@ def wait_for_decided_barrier(store, epoch):
     return wait_until(get_decided_barrier, "the confirmations of all up daemons")
 
 
+def block_pg(store):
+    """Returns a daemon that has never held the only PG, which cannot peer."""
+    store.start(pg_count=1, flags=["nodown"])
+    store.wait_until_clean()
+    acting_daemons = get_acting_daemons(store)
+    store.network.isolate_daemons({acting_daemons[0].id})
+    # The primary boots again, which starts an interval for which it cannot reach its peers.
+    mark_daemons(store, "daemon.mark_down", acting_daemons[:1])
+    store.start_daemons()
+    wait_until(lambda: store.get_json("/v1/usage")["pools"][0]["inactive_pg_count"] == 1, "an inactive PG")
+    return next(daemon for daemon in store.daemons if daemon not in acting_daemons)
+
+
+def test_past_epoch_with_a_quarantined_daemon_exempts_no_pg_and_stops_no_other_query(create_cluster):
+    with Store(create_cluster("clustermapd-faults", member_count=1, settings=SETTINGS)) as store:
+        (member,) = store.cluster.members
+        unrelated_daemon = block_pg(store)
+        create_daemon(store.cluster, 99, host="unchecked.controller.abort")
+        wait_until(lambda: "record_quarantined" in get_warning_codes(member), "the quarantine")
+        store.apply_command("daemon.remove", id=99)
+        unrelated_daemon.kill()
+        mark_daemons(store, "daemon.mark_down", [unrelated_daemon])
+        epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+        # The controller reads the past epochs once the status reports have had 6 s to arrive.
+        assert not request_barrier(store, epoch, 10_000)["reached"]
+        assert member.get("/v1/usage").status == 200
+
+
 @pytest.mark.parametrize("restarts_member", [False, True])
 def test_barrier_ignores_a_blocked_pg_that_no_down_daemon_has_held(create_cluster, restarts_member):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
-        store.start(pg_count=1, flags=["nodown"])
-        store.wait_until_clean()
+        unrelated_daemon = block_pg(store)
         acting_daemons = get_acting_daemons(store)
-        unrelated_daemon = next(daemon for daemon in store.daemons if daemon not in acting_daemons)
-        store.network.isolate_daemons({acting_daemons[0].id})
-        # The primary boots again, which starts an interval for which it cannot reach its peers.
-        mark_daemons(store, "daemon.mark_down", acting_daemons[:1])
-        store.start_daemons()
-        wait_until(lambda: store.get_json("/v1/usage")["pools"][0]["inactive_pg_count"] == 1, "an inactive PG")
         epoch = store.apply_command("blocklist.add", client="vm", instance_id="first")
         assert request_barrier(store, epoch, 50_000)["reached"]
 

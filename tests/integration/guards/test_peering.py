@@ -92,6 +92,26 @@ def test_a_drained_daemon_serves_its_pg_until_the_set_is_cleared_or_redundant(cr
         daemons.run_until(lambda: not daemons.list_acting_sets(), "the removal of the redundant set")
 
 
+@pytest.mark.parametrize("host", ["control", "unchecked.controller.abort"])
+def test_set_is_not_redundant_because_the_controller_cannot_decode_a_daemon(create_cluster, host):
+    """Without daemon 0, the PG's placement would equal the set."""
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    with Daemons(cluster) as daemons:
+        daemons.apply_command(REQUIRE_FEATURE)
+        daemons.processes[0].request_acting_set(POOL_ID, 0, [3, 1, 2])
+        daemons.wait_for_acting([3, 1, 2])
+        for next_host in (host, "host0"):
+            epoch = daemons.apply_command({"type": "daemon.update", "id": 0, "host": next_host, "force": True})
+            if next_host.startswith("unchecked"):
+                daemons.run_until(lambda: "record_quarantined" in str(daemons.read("/v1/health")), "the quarantine")
+            # A new controller looks for redundant sets before it submits its first confirmation.
+            daemons.processes[1].confirm_alive(epoch)
+            daemons.run_until(lambda: daemons.subscribers[0].state.epoch > epoch, "the confirmation")
+            assert daemons.list_acting_sets() == [{"0": [3, 1, 2]}]
+        daemons.apply_command({"type": "daemon.mark_out", "id": 0, "force": True})
+        daemons.run_until(lambda: not daemons.list_acting_sets(), "the removal of the redundant set")
+
+
 def test_requests_survive_the_loss_of_the_leader(create_cluster):
     cluster = create_cluster(member_count=3)
     with Daemons(cluster) as daemons:
