@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "feed/rack_authority.h"
+
 namespace clustermap::feed {
 namespace {
 
@@ -41,7 +43,9 @@ std::string find_access_refusal(const EpochState& state, const pb::AccessQuery& 
     const Result<map::IpAddress> address = map::parse_ip_address(text);
     if (!address) return "the query has a malformed address: " + address.error().message;
     identity.address.ip = *address;
-    if (const Status status = authorize_identity(state.records, identity, /*sections=*/0); !status) {
+    Status status = authorize_identity(state.records, identity, /*sections=*/0);
+    if (status && identity.kind == Identity::Kind::kRelay) status = check_relay_listed(state.records, identity.name);
+    if (!status) {
       return fmt::format("in epoch {}, which is not delivered yet, {}", state.epoch, status.error().message);
     }
   }

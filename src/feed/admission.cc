@@ -6,7 +6,6 @@
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
-#include "protocol/quarantine.h"
 
 namespace clustermap::feed {
 namespace {
@@ -17,6 +16,13 @@ bool is_listed_key(const RecordReader& records, const Identity& identity) {
   if (identity.kind == Kind::kAgent) return map::is_agent_key(records, identity.name, identity.public_key);
   return identity.is_daemon() ? map::is_daemon_key(records, identity.daemon_id, identity.public_key)
                               : map::is_client_key(records, identity.name, identity.public_key);
+}
+
+bool is_decodable(Kind kind, std::string_view value) {
+  if (kind == Kind::kClient) return map::decode_record<fb::Client>(value) != nullptr;
+  if (kind == Kind::kDaemon) return map::decode_record<fb::Daemon>(value) != nullptr;
+  if (kind == Kind::kAgent) return map::decode_record<fb::Agent>(value) != nullptr;
+  return map::decode_record<fb::Relay>(value) != nullptr;
 }
 
 }  // namespace
@@ -31,6 +37,13 @@ std::string make_identity_key(const Identity& identity) {
   if (identity.is_daemon()) return map::make_daemon_key(identity.daemon_id);
   if (identity.kind == Kind::kAgent) return map::make_agent_key(identity.name);
   return identity.kind == Kind::kRelay ? map::make_relay_key(identity.name) : map::make_client_key(identity.name);
+}
+
+Status check_decodable(const RecordReader& records, const Identity& identity) {
+  const auto value = records.find_record(make_identity_key(identity));
+  if (!value || is_decodable(identity.kind, *value)) return {};
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the record of {} is quarantined or malformed", describe_identity(identity))};
 }
 
 Status check_instance_id(std::string_view instance_id) {
@@ -75,10 +88,7 @@ bool are_sections_permitted(const Identity& identity, SectionMask sections, Sect
 
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections) {
   if (identity.kind != Kind::kRelay && !is_listed_key(records, identity)) {
-    if (const auto value = records.find_record(make_identity_key(identity)); value && is_quarantined(*value)) {
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("the record of {} is quarantined", describe_identity(identity))};
-    }
+    if (Status status = check_decodable(records, identity); !status) return status;
     return Error{ErrorCode::kUnauthenticated,
                  fmt::format("the map does not list this public_key for {}", describe_identity(identity))};
   }

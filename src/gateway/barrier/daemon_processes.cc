@@ -19,7 +19,7 @@ std::optional<DaemonId> parse_daemon_key(std::string_view key) {
 }  // namespace
 
 void DaemonProcesses::handle_snapshot(const EpochState& state, feed::TimePoint now) {
-  std::set<DaemonId> ids;
+  std::set<DaemonId> ids = undecodable_ids_;
   for (const auto& [id, process] : latest_) ids.insert(id);
   state.records.scan_records(map::kDaemonPrefix, {}, [&ids](std::string_view key, std::string_view) {
     if (const std::optional<DaemonId> id = parse_daemon_key(key)) ids.insert(*id);
@@ -36,10 +36,17 @@ void DaemonProcesses::handle_snapshot(const EpochState& state, feed::TimePoint n
 
 void DaemonProcesses::handle_delta(const EpochState& state, const pb::EpochDelta& delta, feed::TimePoint now) {
   while (!recently_down_.empty() && recently_down_.front().down_time + kStopDelay <= now) recently_down_.pop_front();
+  bool repairs_record = false;
   for (const pb::Write& write : delta.writes()) {
-    if (const std::optional<DaemonId> id = parse_daemon_key(write.key())) update_daemon(state, *id, now);
+    const std::optional<DaemonId> id = parse_daemon_key(write.key());
+    if (!id) continue;
+    repairs_record |= undecodable_ids_.contains(*id);
+    update_daemon(state, *id, now);
   }
-  update_declarations(now);
+  if (!repairs_record) return update_declarations(now);
+  // The previous value named an unknown process, like a skipped epoch.
+  gap_time_ = std::max(gap_time_, now);
+  handle_snapshot(state, now);
 }
 
 void DaemonProcesses::record_held_epochs(const pb::RelayAnswer& answer, feed::TimePoint now) {
@@ -83,9 +90,12 @@ void DaemonProcesses::update_declarations(feed::TimePoint now) {
   }
 }
 
-// A record that does not decode counts as absent, as it does in placement.
+// A record that does not decode counts as absent until its next write.
 void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::TimePoint now) {
-  const auto* daemon = map::find_decoded<fb::Daemon>(state.records, map::make_daemon_key(id));
+  const auto value = state.records.find_record(map::make_daemon_key(id));
+  const auto* daemon = value ? map::decode_record<fb::Daemon>(*value) : nullptr;
+  undecodable_ids_.erase(id);
+  if (value && daemon == nullptr) undecodable_ids_.insert(id);
   Process& process = latest_.try_emplace(id, Process{.id = id, .down_epoch = state.epoch}).first->second;
   const bool is_same_process = daemon != nullptr && map::to_view(daemon->instance_id()) == process.instance_id;
   const bool is_declared_stopped =

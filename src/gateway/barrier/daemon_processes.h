@@ -59,6 +59,7 @@ class DaemonProcesses {
   void update_declarations(feed::TimePoint now);
 
   std::map<DaemonId, Process> latest_;
+  std::set<DaemonId> undecodable_ids_;
   std::deque<Process> recently_down_;
   feed::TimePoint gap_time_{};
   PendingDeclarations declarations_;

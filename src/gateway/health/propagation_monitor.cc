@@ -170,9 +170,12 @@ void PropagationMonitor::add_unavailable_subscribers(const RecordReader& records
   visit_records(map::kAgentPrefix, [&](std::string_view host, std::string_view /*value*/) {
     expect_subscriber("agent", host, feed::hash_name(host));
   });
-  visit_records(map::kDaemonPrefix, [&](std::string_view /*name*/, std::string_view value) {
-    const auto* daemon = lists_daemons ? map::decode_record<fb::Daemon>(value) : nullptr;
-    if (daemon != nullptr && daemon->up()) expect_subscriber("daemon", std::to_string(daemon->id()), daemon->id());
+  visit_records(map::kDaemonPrefix, [&](std::string_view name, std::string_view value) {
+    if (!lists_daemons) return;
+    // A daemon whose record is quarantined may be up.
+    if (const auto* daemon = map::decode_record<fb::Daemon>(value); daemon != nullptr && !daemon->up()) return;
+    const uint32_t id = map::parse_key_number(name);
+    expect_subscriber("daemon", std::to_string(id), id);
   });
   // The subscribers of one that is merely stale are already counted as not current.
   sum.status.set_subscriber_count(std::max(sum.status.subscriber_count(), sum.status.current_count() + total_count));

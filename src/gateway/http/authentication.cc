@@ -5,7 +5,6 @@
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
-#include "protocol/quarantine.h"
 #include "records/sha256.h"
 
 namespace clustermap::gateway {
@@ -50,7 +49,7 @@ bool is_expiry_uncertain(const ReplicaClient& replica, std::string_view authoriz
 bool is_token_quarantined(const ReplicaClient& replica, std::string_view authorization) {
   const std::string key = map::make_token_key(to_view(compute_sha256({get_bearer_token(authorization)})));
   const auto value = replica.get_state().records.find_record(key);
-  return value && is_quarantined(*value);
+  return value && map::decode_record<fb::Token>(*value) == nullptr;
 }
 
 }  // namespace clustermap::gateway

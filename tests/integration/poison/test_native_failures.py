@@ -12,7 +12,7 @@ from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 from harness.load import list_items
 from harness.power_loss import mount_loop_disk, requires_root
 from harness.stability import expect_stable_cluster, restart_cluster
-from harness.subscribers import create_daemon, grant_client
+from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, grant_client, send_hello
 from harness.tokens import create_token
 from harness.upgrades import boot_and_fail_daemon, get_warning_codes
 
@@ -220,9 +220,8 @@ def test_controller_skips_the_record_and_serves_the_others(cluster):
     cluster.apply_command(make_fence("unchecked.controller.throw", "blocklist.remove"))
     assert leader.get("/v1/usage").status == 503
     remove_poison(cluster, {"type": "daemon.remove", "id": 9})
-    # The next process has no placement that was computed without the daemon.
     wait_until(lambda: leader.get("/v1/usage").status == 200, "the controller's answer")
-    assert get_restart_count(leader, "controller") == 5
+    assert get_restart_count(leader, "controller") == 4
 
 
 def test_no_answer_is_derived_from_a_map_without_its_quarantined_daemon(create_cluster):
@@ -258,6 +257,40 @@ def test_relay_refuses_only_the_identity_whose_record_it_fails_on(create_cluster
             other.wait_for_epoch(remove_poison(cluster, {"type": "client.revoke", "name": name}))
 
 
+def test_suspension_of_all_clients_denies_none_of_them(create_cluster):
+    """After a denial, a subscriber would give up, and its application would take the grant for revoked."""
+    cluster = create_cluster("clustermapd-faults", member_count=1, settings={"relay": {"process_count": 1}})
+    (member,) = cluster.members
+    credentials = grant_client(cluster, "vm")
+
+    def get_disconnect_code(client_credentials):
+        with contextlib.suppress(OSError, EOFError):
+            with contextlib.closing(send_hello(cluster, member.subscriber_port, client_credentials)) as connection:
+                return expect_event(connection, "disconnect").code
+
+    for index in range(4):
+        poisoned = grant_client(cluster, f"unchecked.relay.abort.{index}")
+        wait_until(lambda: get_disconnect_code(poisoned), "the refusal")
+    assert get_restart_count(member, "relay") == 7
+    assert get_disconnect_code(credentials) == "unavailable"
+
+
+def test_quarantined_daemon_stays_in_the_count_of_propagation(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    (member,) = cluster.members
+    cluster.apply_command({"type": "flag.set", "flag": "nodown", "scope": "cluster"})
+    with contextlib.closing(connect_daemon(member, 7)) as connection:
+        boot_daemon(member, connection, 7)
+
+    def has_unavailable_daemon():
+        return member.get("/v1/propagation").json.get("unavailable_daemon_count") == 1
+
+    wait_until(has_unavailable_daemon, "the disconnect")
+    cluster.apply_command({"type": "daemon.update", "id": 7, "host": "unchecked.gateway.abort"})
+    wait_for_quarantine([member], "gateway", "t/daemon/0000000007")
+    wait_until(has_unavailable_daemon, "the daemon in the new gateway's count", 20)
+
+
 def test_gateway_refuses_only_the_token_that_it_fails_on(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=1)
     (member,) = cluster.members
@@ -265,6 +298,14 @@ def test_gateway_refuses_only_the_token_that_it_fails_on(create_cluster):
     wait_until(lambda: "quarantined" in str(member.get("/v1/pools", token=token).json), "the refusal")
     assert member.get("/v1/pools", token=token).status == 503
     assert (member.get("/v1/pools").status, get_restart_count(member, "gateway")) == (200, 2)
+
+
+def test_suspension_of_all_tokens_calls_none_of_them_revoked(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    (member,) = cluster.members
+    for token in [create_token(cluster, f"unchecked.gateway.abort.{index}", "reader") for index in range(4)]:
+        assert wait_until(lambda: member.get("/v1/pools", token=token), "the gateway's answer").status == 503
+    assert member.get("/v1/pools").status == 503
 
 
 def test_native_code_has_one_function_that_decodes_a_record():

@@ -104,6 +104,16 @@ TEST_F(BarrierTest, NamesAndOutlastsAReplacedProcessUnlessItConfirms) {
   EXPECT_LE(barrier.get_stop_time(), now);
 }
 
+TEST_F(BarrierTest, OutlastsTheProcessOfARecordThatDidNotDecode) {
+  state.records.put_record(map::make_daemon_key(0), "undecodable");
+  processes.handle_snapshot(state, now);
+  now += 1min;
+  boot_daemon(0, "new");
+  Barrier barrier(processes, now);
+  barrier.record_confirmation(0, "new", now);
+  EXPECT_EQ(barrier.get_stop_time(), now + kStopDelay);
+}
+
 TEST_F(BarrierTest, CountsFreshnessFromTheStartAndALeaseFromTheLastConfirmation) {
   for (const bool serves_by_peering : {false, true}) {
     now += 1min;
