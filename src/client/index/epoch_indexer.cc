@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
+
 #include "protocol/quarantine.h"
 
 namespace clustermap::client {
@@ -18,6 +20,23 @@ VerifiedEpochPtr remove_delta(const VerifiedEpochPtr& epoch) {
   return epoch->delta ? std::make_shared<const VerifiedEpoch>(epoch->state) : epoch;
 }
 
+// Delays the signals that request an exit, unless another thread takes them. The next process could not tell such an
+// exit from a crash on the cached map.
+class DeferredTermination {
+ public:
+  DeferredTermination() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_signals_);
+  }
+  DeferredTermination(const DeferredTermination&) = delete;
+  ~DeferredTermination() { pthread_sigmask(SIG_SETMASK, &previous_signals_, nullptr); }
+
+ private:
+  sigset_t previous_signals_{};
+};
+
 }  // namespace
 
 EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure, int trial_program)
@@ -28,6 +47,7 @@ EpochIndexer::EpochIndexer(ClusterMap map, std::function<void()> on_failure, int
 
 bool EpochIndexer::try_index_cached_epoch(VerifiedEpochPtr epoch, const MapCache& cache, feed::TimePoint now) {
   newest_epoch_ = std::move(epoch);
+  const DeferredTermination deferred_termination;
   // An agent records its own failures, and needs no mark.
   const bool is_indexed = try_index_epoch(newest_epoch_, now, on_failure_ ? nullptr : &cache);
   if (marked_cache_ == nullptr) cache.clear_indexing_mark();

@@ -39,6 +39,11 @@ class EpochIndexerDeathTest : public testing::Test {
   VerifiedEpochPtr epoch_;
 };
 
+TEST_F(EpochIndexerDeathTest, ATerminatedLibraryWithoutAHelperKeepsItsCache) {
+  EXPECT_EXIT(try_start(send_signal<SIGTERM>), testing::KilledBySignal(SIGTERM), "");
+  EXPECT_TRUE(try_start());
+}
+
 TEST_F(EpochIndexerDeathTest, AKilledAgentKeepsItsCache) {
   EXPECT_EXIT(try_start(send_signal<SIGKILL>, [] {}), testing::KilledBySignal(SIGKILL), "");
   EXPECT_TRUE(try_start());
