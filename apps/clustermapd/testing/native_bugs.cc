@@ -4,12 +4,18 @@
 // name of a client whose key is compared; "replacement", for the host of a daemon whose record is replaced or deleted
 // in the indexes; "placement", for the name of a pool followed by the host of the first daemon of a PG;
 // "topology", for the name of a pool while the topology index is written, which is outside of any record.
+// In the check of the writes, the bug of a role occurs only inside that role's functions, which are wrapped below.
 #include <cstdlib>
 #include <stdexcept>
 
 #include "base/decode_hook.h"
 #include "client/index/topology_index.h"
+#include "controller/blocklist_expiry.h"
+#include "controller/liveness_tracker.h"
+#include "feed/admission.h"
+#include "feed/relay_directory.h"
 #include "map/placement.h"
+#include "map/record_json.h"
 #include "protocol/quarantine.h"
 
 namespace clustermap {
@@ -23,6 +29,18 @@ namespace {
 
 bool is_worker = false;
 bool runs_write_check = false;
+thread_local const char* current_role = nullptr;
+
+// Names the role whose function is running.
+class RoleScope {
+ public:
+  explicit RoleScope(const char* role) : previous_role_(std::exchange(current_role, role)) {}
+  RoleScope(const RoleScope&) = delete;
+  ~RoleScope() { current_role = previous_role_; }
+
+ private:
+  const char* previous_role_;
+};
 
 void run_requested_bug(std::string_view site, std::string_view key, std::string_view value) {
   const auto contains_text = [&](std::string_view text) {
@@ -57,8 +75,7 @@ void run_requested_bug(std::string_view site, std::string_view key, std::string_
   runs_write_check = is_worker || command == "fault" || command == "backup";
   inject_native_bug = [](std::string_view site, std::string_view key, std::string_view value) {
     run_requested_bug(site, key, value);
-    if (!runs_write_check || site != get_name(QuarantineScope::kSubscriber)) return;
-    for (const char* role : {"gateway", "controller", "relay"}) run_requested_bug(role, key, value);
+    if (runs_write_check && current_role != nullptr) run_requested_bug(current_role, key, value);
   };
   // A restore runs it in a child, which sets its own hook.
   if (!runs_write_check || command == "backup") return;
@@ -115,6 +132,52 @@ void wrap_write_index(client::TopologyIndexEditor* editor, RecordSet& output) {
     return true;
   });
   call_write_index(editor, output);
+}
+
+decltype(map::write_change) call_write_change asm("__real_" WRITE_CHANGE_SYMBOL);
+decltype(map::write_change) wrap_write_change asm("__wrap_" WRITE_CHANGE_SYMBOL);
+
+void wrap_write_change(map::JsonWriter& writer, const RecordReader& records, std::string_view key,
+                       std::optional<std::string_view> value) {
+  const RoleScope scope("gateway");
+  call_write_change(writer, records, key, value);
+}
+
+using ListExpiries = controller::CommandBodies(controller::BlocklistExpiry*, const RecordReader&, int64_t,
+                                               controller::BlocklistExpiry::TimePoint);
+ListExpiries call_list_expiries asm("__real_" LIST_EXPIRIES_SYMBOL);
+ListExpiries wrap_list_expiries asm("__wrap_" LIST_EXPIRIES_SYMBOL);
+
+controller::CommandBodies wrap_list_expiries(controller::BlocklistExpiry* expiry, const RecordReader& records,
+                                             int64_t unix_time_ms, controller::BlocklistExpiry::TimePoint now) {
+  const RoleScope scope("controller");
+  return call_list_expiries(expiry, records, unix_time_ms, now);
+}
+
+using ScanDaemons = void(controller::LivenessTracker*, controller::ServiceTime);
+ScanDaemons call_scan_daemons asm("__real_" SCAN_DAEMONS_SYMBOL);
+ScanDaemons wrap_scan_daemons asm("__wrap_" SCAN_DAEMONS_SYMBOL);
+
+void wrap_scan_daemons(controller::LivenessTracker* tracker, controller::ServiceTime now) {
+  const RoleScope scope("controller");
+  call_scan_daemons(tracker, now);
+}
+
+decltype(feed::authorize_identity) call_authorize_identity asm("__real_" AUTHORIZE_IDENTITY_SYMBOL);
+decltype(feed::authorize_identity) wrap_authorize_identity asm("__wrap_" AUTHORIZE_IDENTITY_SYMBOL);
+
+Status wrap_authorize_identity(const RecordReader& records, const feed::Identity& identity, SectionMask sections) {
+  const RoleScope scope("relay");
+  return call_authorize_identity(records, identity, sections);
+}
+
+using UpdateFromMap = void(feed::RelayDirectory*, const EpochState&);
+UpdateFromMap call_update_from_map asm("__real_" UPDATE_FROM_MAP_SYMBOL);
+UpdateFromMap wrap_update_from_map asm("__wrap_" UPDATE_FROM_MAP_SYMBOL);
+
+void wrap_update_from_map(feed::RelayDirectory* directory, const EpochState& state) {
+  const RoleScope scope("relay");
+  call_update_from_map(directory, state);
 }
 
 }  // namespace clustermap

@@ -73,7 +73,7 @@ def test_a_record_that_subscribers_fail_on_holds_no_feed(cluster, credentials, k
     expect_rejection(cluster, credentials, make_fence(f"inject.index.{kind}"))
 
 
-@pytest.mark.parametrize("step", ["index", "controller"])
+@pytest.mark.parametrize("step", ["index", "gateway", "controller", "relay"])
 def test_a_daemon_is_checked(cluster, credentials, step):
     command = {"type": "daemon.create", "id": 1, "host": f"inject.{step}.abort", "rack": "rack", "weight": 1}
     expect_rejection(cluster, credentials, command)
@@ -81,6 +81,11 @@ def test_a_daemon_is_checked(cluster, credentials, step):
 
 def test_a_grant_that_would_end_the_relays_at_its_admission_is_rejected(cluster, credentials):
     command = {"type": "client.grant", "name": "inject.admission.abort", "public_keys": [PUBLIC_KEY], "pools": {}}
+    expect_rejection(cluster, credentials, command)
+
+
+def test_a_relay_is_checked_in_the_directory_of_relays(cluster, credentials):
+    command = {"type": "relay.add", "name": "inject.relay.abort", "address": "192.0.2.1:1"}
     expect_rejection(cluster, credentials, command)
 
 
