@@ -1,28 +1,10 @@
 """The expiry of the credential with which an agent proves itself to its subscribers."""
 
-import struct
-
 import pytest
 
 from harness import wait_until
 from harness.agents import Host
-from harness.cluster import REPOSITORY_DIRECTORY
-
-PRELOAD = f"LD_PRELOAD={REPOSITORY_DIRECTORY / 'build/release/test-bin/libshifted_clock.so'}"
-DAY_S = 86400
-
-
-class SteppedClock:
-    """The wall clock of the processes that are started with `command_prefix`."""
-
-    def __init__(self, path):
-        self.path = path
-        path.write_bytes(bytes(8))
-        self.command_prefix = ["env", PRELOAD, f"CLOCK_STEP_FILE={path}"]
-
-    def set_day(self, day):
-        with self.path.open("r+b") as file:
-            file.write(struct.pack("q", day * DAY_S))
+from harness.clocks import SteppedClock
 
 
 @pytest.fixture
