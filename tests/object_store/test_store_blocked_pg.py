@@ -33,9 +33,13 @@ def block_pg(store):
     store.start(pg_count=1, flags=["nodown"])
     store.wait_until_clean()
     acting_daemons = get_acting_daemons(store)
-    store.network.isolate_daemons({acting_daemons[0].id})
-    # The primary boots again, which starts an interval for which it cannot reach its peers.
-    mark_daemons(store, "daemon.mark_down", acting_daemons[:1])
+    primary = acting_daemons[0]
+    primary.process.terminate()
+    assert primary.process.wait() == 0
+    primary.kill()
+    store.network.isolate_daemons({primary.id})
+    # Its boot starts an interval for which it cannot reach its peers. The controller would hold the boot of the
+    # previous process, once that has noticed its isolation.
     store.start_daemons()
     wait_until(lambda: store.get_json("/v1/usage")["pools"][0]["inactive_pg_count"] == 1, "an inactive PG")
     return next(daemon for daemon in store.daemons if daemon not in acting_daemons)
