@@ -129,13 +129,12 @@ bool HeartbeatLog::has_lease(const RecordReader& records, TimePoint now) const {
   map::WitnessMask mask = 0;
   size_t daemon_count = 0;
   for (size_t index = 0; index < set.get_count(); ++index) {
-    const auto& candidate_ids = set.get_daemon_ids(index);
-    daemon_count += candidate_ids.size();
+    daemon_count += set.get_daemon_ids(index).size();
     const size_t answer_count = std::ranges::count_if(list_panel(records, set, index, own_id_), [&](DaemonId id) {
       const auto answer = answer_times_.find(id);
       return id == own_id_ || (answer != answer_times_.end() && answer->second > now - kAnswerLifetime);
     });
-    if (2 * answer_count > std::min<size_t>(kPanelSize, candidate_ids.size())) mask |= map::WitnessMask{1} << index;
+    if (2 * answer_count > kPanelSize) mask |= map::WitnessMask{1} << index;
   }
   return daemon_count >= kMinLeaseDaemonCount && set.is_majority(mask);
 }

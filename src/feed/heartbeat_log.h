@@ -49,8 +49,8 @@ class HeartbeatLog {
   bool reaches_majority(const RecordReader& records, TimePoint now) const;
   // Whether, in a majority of the witnesses, most of this daemon's *panel* has answered within kAnswerLifetime. A panel
   // is three daemons that only the map and `own_id` determine. Any daemon that answers would not do: an acting set that
-  // is cut off has a daemon in each of several racks, and would find them. Witnesses with under nine daemons give no
-  // lease.
+  // is cut off has a daemon in each of several racks, and would find them. For the same reason a witness with one
+  // daemon never counts. Witnesses with under nine daemons in all give no lease.
   bool has_lease(const RecordReader& records, TimePoint now) const;
   // Returns the witnesses that have answered since the first unanswered heartbeat of the proof against the boot
   // `up_from_epoch` of `peer_id`, or 0 if there is no valid proof.

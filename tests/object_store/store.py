@@ -22,14 +22,14 @@ from object_store.network import DataNetwork
 
 POOL_NAME = "objects"
 SETTINGS = {"controller": {"flap_delay_seconds": 0}}
-DAEMON_COUNT = 8
 DAEMONS_PER_RACK = 2
+RACK_SIZES = [DAEMONS_PER_RACK] * 4
 
 
 class Daemon:
     """It has a host of its own."""
 
-    def __init__(self, store, daemon_id, has_agent):
+    def __init__(self, store, daemon_id, has_agent, rack_index=None):
         self.id = daemon_id
         self.store = store
         cluster = store.cluster
@@ -39,7 +39,8 @@ class Daemon:
         self.process = None
         self.key_file = None  # Replaces that of the store.
         store.network.add_proxy(daemon_id, self.port + 1, self.port)
-        location = {"host": f"host{daemon_id}", "rack": f"rack{daemon_id // DAEMONS_PER_RACK}"}
+        rack_index = daemon_id // DAEMONS_PER_RACK if rack_index is None else rack_index
+        location = {"host": f"host{daemon_id}", "rack": f"rack{rack_index}"}
         store.apply_command("daemon.create", id=daemon_id, weight=1, public_key=store.public_key, **location)
         self.agent = store.enter_context(Agent(cluster, location["host"])) if has_agent else None
         self.config_file = cluster.client_config_file
@@ -142,14 +143,15 @@ class Store(contextlib.ExitStack):
         self.operations = []
         self.value_numbers = itertools.count()
 
-    def start(self, pg_count, object_count=1, flags=(), has_only_agents=False):
+    def start(self, pg_count, object_count=1, flags=(), has_only_agents=False, rack_sizes=RACK_SIZES):
         """By default every other daemon has an agent."""
         self.network = self.enter_context(DataNetwork())
         for feature in ("acting_sets", "gradual_splits"):
             self.apply_command("feature.require", feature=feature)
         for flag in flags:
             self.apply_command("flag.set", flag=flag, scope="cluster")
-        self.daemons = [Daemon(self, index, has_only_agents or index % 2 == 0) for index in range(DAEMON_COUNT)]
+        racks = enumerate(rack for rack, size in enumerate(rack_sizes) for _ in range(size))
+        self.daemons = [Daemon(self, index, has_only_agents or index % 2 == 0, rack) for index, rack in racks]
         self.start_daemons()
         self.apply_command("pool.create", name=POOL_NAME, pg_count=pg_count, size=3, failure_domain="rack")
         self.pool_id = self.get_json(f"/v1/pools/{POOL_NAME}")["item"]["id"]

@@ -109,6 +109,16 @@ TEST_F(HeartbeatLogTest, ActingSetWithADaemonInEachWitnessHasNoLease) {
   EXPECT_FALSE(log.has_lease(fleet.records, now + HeartbeatLog::kAnswerLifetime));
 }
 
+TEST(WitnessLease, WitnessWithOneDaemonDoesNotCount) {
+  const SimulatedFleet fleet({.racks_per_site = 20, .hosts_per_rack = 1}, 1);
+  HeartbeatLog log(0);
+  const feed::TimePoint now{1h};
+  for (const DaemonId id : log.list_witness_daemons(fleet.records))
+    log.record_heartbeat(fleet.records, id, now, true, now);
+  EXPECT_TRUE(log.reaches_majority(fleet.records, now));
+  EXPECT_FALSE(log.has_lease(fleet.records, now));
+}
+
 TEST(WitnessLoad, NoDaemonOfARegionAnswersManyMoreHeartbeatsThanThereAreRacks) {
   constexpr FleetShape kShape{.site_count = 4, .racks_per_site = 50, .hosts_per_rack = 10, .daemons_per_host = 20};
   const SimulatedFleet fleet(kShape, 1);
