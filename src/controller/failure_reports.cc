@@ -490,7 +490,7 @@ bool FailureReports::is_mask_unjudged(DaemonId id, const pb::DaemonNotice& notic
   if (!notice.has_witness_status()) return false;
   const map::WitnessSet set(records_);
   if (notice.witness_status().sequence() != set.get_sequence()) return true;
-  return !set.is_majority(notice.witness_status().answered_mask()) && !sides_.is_settled_minority(id);
+  return !set.is_majority(notice.witness_status().answered_mask()) && !sides_.is_ranked_minority(id);
 }
 
 void FailureReports::clear_notices() {

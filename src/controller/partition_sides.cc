@@ -24,8 +24,10 @@ void PartitionSides::add_mask(const map::WitnessSet& set, const fb::Daemon& send
   if (side == kMajoritySide) return;
   const MinorityDaemon first{.up_from_epoch = sender.up_from_epoch(), .first_time = send_time};
   MinorityDaemon& daemon = minority_daemons_.try_emplace(sender.id(), first).first->second;
-  daemon.mask = side;
   daemon.last_time = send_time;
+  std::vector<MaskChange>& changes = daemon.changes;
+  if (changes.empty() || changes.back().mask != side) changes.push_back({side, send_time});
+  while (changes.size() > 1 && changes[1].send_time < send_time - kMaskLifetime) changes.erase(changes.begin());
 }
 
 void PartitionSides::clear_masks() {
@@ -47,19 +49,24 @@ std::vector<DaemonId> PartitionSides::list_minority_ids() const {
   return ids;
 }
 
-bool PartitionSides::is_settled_minority(DaemonId id) const {
+bool PartitionSides::is_settled_minority(DaemonId id) const { return get_minority_duration(id) >= 2 * kMaskSettleTime; }
+
+bool PartitionSides::is_ranked_minority(DaemonId id) const { return get_minority_duration(id) >= kMaskLifetime; }
+
+ServiceTime PartitionSides::get_minority_duration(DaemonId id) const {
   const auto entry = minority_daemons_.find(id);
-  return entry != minority_daemons_.end() && entry->second.last_time - entry->second.first_time >= 2 * kMaskSettleTime;
+  return entry == minority_daemons_.end() ? ServiceTime() : entry->second.last_time - entry->second.first_time;
 }
 
 bool PartitionSides::is_outranked(DaemonId id) const {
   const auto entry = minority_daemons_.find(id);
   if (entry == minority_daemons_.end()) return false;
   const MinorityDaemon& daemon = entry->second;
-  // A side that has sent nothing since the daemon's masks settled may have ended at the same moment.
-  const ServiceTime start_time = std::min(daemon.first_time + kMaskSettleTime, daemon.last_time - kMaskSettleTime);
   return std::ranges::any_of(side_times_, [&](const auto& side) {
-    return outranks(side.first, daemon.mask) && *side.second.rbegin() >= start_time;
+    const std::optional<ServiceTime> start_time = find_outranked_time(side.first, daemon);
+    // A side that has sent nothing since the daemon's masks settled may have ended at the same moment.
+    return start_time &&
+           *side.second.rbegin() >= std::min(*start_time + kMaskSettleTime, daemon.last_time - kMaskSettleTime);
   });
 }
 
@@ -68,10 +75,17 @@ bool PartitionSides::is_cut_off(const fb::Daemon& record) const {
   const MinorityDaemon& daemon = minority_daemons_.at(record.id());
   if (daemon.up_from_epoch != record.up_from_epoch()) return false;
   return std::ranges::any_of(side_times_, [&](const auto& side) {
-    const auto time = side.second.lower_bound(daemon.first_time + kMaskSettleTime);
-    return outranks(side.first, daemon.mask) && time != side.second.end() &&
-           *time <= daemon.last_time - kMaskSettleTime;
+    const std::optional<ServiceTime> start_time = find_outranked_time(side.first, daemon);
+    const auto time = start_time ? side.second.lower_bound(*start_time + kMaskSettleTime) : side.second.end();
+    return time != side.second.end() && *time <= daemon.last_time - kMaskSettleTime;
   });
+}
+
+std::optional<ServiceTime> PartitionSides::find_outranked_time(map::WitnessMask side, const MinorityDaemon& daemon) {
+  std::optional<ServiceTime> start_time;
+  for (auto change = daemon.changes.rbegin(); change != daemon.changes.rend() && outranks(side, change->mask); ++change)
+    start_time = change->send_time;
+  return start_time;
 }
 
 bool PartitionSides::outranks(map::WitnessMask side, map::WitnessMask mask) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -30,24 +31,34 @@ class PartitionSides {
   bool lacks_majority(DaemonId id) const { return minority_daemons_.contains(id); }
   // The daemon has lacked a majority for so long that the masks of all sides have settled.
   bool is_settled_minority(DaemonId id) const;
+  // It has lacked one for so long that the settled masks of all sides have also arrived, so is_outranked() is final.
+  bool is_ranked_minority(DaemonId id) const;
   bool is_outranked(DaemonId id) const;
-  // The daemon was outranked by a mask that was sent while it lacked a majority, with kMaskSettleTime to spare before
-  // and after. So a failure or a repair of the whole network, which daemons notice at different times, cuts none off.
-  // The masks of an earlier boot do not count.
+  // Some mask outranks all that the daemon has sent from kMaskSettleTime before it until at least as long after it. So
+  // a failure of witnesses, or a failure or a repair of the whole network, which daemons notice at different times,
+  // cuts none off. The masks of an earlier boot do not count.
   bool is_cut_off(const fb::Daemon& record) const;
 
  private:
   static constexpr map::WitnessMask kMajoritySide = ~map::WitnessMask{0};
 
-  // The send times of a daemon's uninterrupted masks without a majority, and the latest of these masks.
+  struct MaskChange {
+    map::WitnessMask mask;
+    ServiceTime send_time;
+  };
+  // A daemon's uninterrupted masks without a majority, with the send times of the first and the last.
   struct MinorityDaemon {
     EpochNumber up_from_epoch = 0;
-    map::WitnessMask mask = 0;
     ServiceTime first_time{};
     ServiceTime last_time{};
+    std::vector<MaskChange> changes{};  // The recent ones, oldest first. It is never empty.
   };
 
+  // Returns the time from the daemon's first mask without a majority until its last, or 0 if it has a majority.
+  ServiceTime get_minority_duration(DaemonId id) const;
   static bool outranks(map::WitnessMask side, map::WitnessMask mask);
+  // Returns the send time from which `side` outranks every mask of `daemon`, or nullopt if not even the latest.
+  static std::optional<ServiceTime> find_outranked_time(map::WitnessMask side, const MinorityDaemon& daemon);
 
   std::map<DaemonId, MinorityDaemon> minority_daemons_;
   std::map<map::WitnessMask, std::set<ServiceTime>> side_times_;  // The recent send times of each side's masks.

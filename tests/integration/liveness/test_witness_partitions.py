@@ -2,19 +2,19 @@
 
 import collections
 import contextlib
-import os
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 import pytest
 
 from clustermap.peering import DaemonProcess
 from clustermap.subscriber import Credentials, Subscriber
 from harness import BINARY_DIRECTORY, wait_until
-from harness.agents import create_key_file
+from harness.agents import Agent, create_key_file
+from harness.releases import OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.subscribers import create_daemon
+from harness.upgrades import replace_program, switch_module, transfer_leadership
 from harness.witnesses import wait_for_witnesses
 
 RACK_COUNT = 6
@@ -150,6 +150,18 @@ def test_hung_daemons_go_down_although_their_libraries_send_beacons(create_clust
         fleet.repair_network()
 
 
+def test_renaming_the_witness_racks_in_two_steps_marks_nobody_down(create_cluster):
+    """The first step leaves no majority of the witnesses until their replacement."""
+    cluster = create_cluster(member_count=1)
+    with Fleet(cluster, are_all_peers) as fleet:
+        for daemon_ids in (DAEMON_IDS[:12], DAEMON_IDS[12:]):
+            moves = [{"type": "host.move", "host": f"host{i}", "rack": f"new{get_rack(i)}"} for i in daemon_ids]
+            cluster.apply_command({"type": "batch", "commands": moves})
+            time.sleep(4)
+        assert fleet.list_down_ids() == set()
+        assert fleet.list_boot_epochs() == fleet.boot_epochs
+
+
 def test_witness_lease_outlasts_the_service_but_not_the_isolation_of_an_acting_set(create_cluster):
     cluster = create_cluster(member_count=1)
     with Fleet(cluster, are_all_peers) as fleet:
@@ -170,7 +182,7 @@ def exchange_line(process, line):
     return process.stdout.readline().split()
 
 
-def start_example_daemons(stack, cluster, program):
+def start_example_daemons(stack, cluster, program, agent_program=None):
     """Returns five, each in a rack of its own."""
     key_file = cluster.directory / "daemon.pem"
     public_key = create_key_file(key_file)
@@ -178,51 +190,79 @@ def start_example_daemons(stack, cluster, program):
     for daemon_id in range(5):
         create_daemon(cluster, daemon_id, rack=f"rack{daemon_id}", public_key=public_key)
         arguments = [key_file, cluster.directory / f"cache{daemon_id}", str(daemon_id), f"192.0.2.1:680{daemon_id}"]
-        streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-        process = subprocess.Popen([program, cluster.client_config_file, *arguments], text=True, **streams)
+        options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+        if agent_program:
+            agent = stack.enter_context(Agent(cluster, f"host{daemon_id}"))
+            agent.add_to_map()
+            agent.start(agent_program)
+            options["env"] = agent.make_environment()
+        process = subprocess.Popen([program, cluster.client_config_file, *arguments], text=True, **options)
         processes.append(stack.enter_context(process))
         stack.callback(process.kill)
     assert [process.stdout.readline() for process in processes] == ["up\n"] * 5
-    wait_for_witnesses(cluster.members[0], 5)
     return processes
 
 
-@pytest.mark.parametrize("has_old_relay", [False, True])
+def report_until_down(member, processes, target_id):
+    """Daemons 0 and 1 probe the witnesses, if the map has any, and report `target_id`."""
+
+    def probe_and_check():
+        for process in processes[:2]:
+            for peer_id in exchange_line(process, "witnesses")[1:]:
+                exchange_line(process, f"sent {peer_id}")
+                outcome = "unanswered" if int(peer_id) == target_id else "answered"
+                assert exchange_line(process, f"{outcome} {peer_id}") == ["finished"]
+            exchange_line(process, f"failed {target_id}")
+        time.sleep(0.2)
+        return member.get(f"/v1/daemons/{target_id}").json["item"].get("down_reporters") == [0, 1]
+
+    wait_until(probe_and_check, f"the failure of daemon {target_id}")
+
+
+@pytest.mark.parametrize("has_old_relay", [False, pytest.param(True, marks=requires_release)])
 def test_example_daemons_prove_the_failure_of_one_that_answers_the_service(create_cluster, has_old_relay):
     cluster = create_cluster(member_count=1)
+    member = cluster.members[0]
     if has_old_relay:
-        if "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ:
-            pytest.skip("needs the programs of release 0.5")
-        cluster.add_relay("old").start(f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd")
+        cluster.add_relay("old").start(OLD_PROGRAM)
     with contextlib.ExitStack() as stack:
-        reporters = start_example_daemons(stack, cluster, BINARY_DIRECTORY / "example-daemon")[:2]
+        processes = start_example_daemons(stack, cluster, BINARY_DIRECTORY / "example-daemon")
+        wait_for_witnesses(member, 5)
 
         def list_session_relays():
-            return [item.get("relay") for item in cluster.members[0].get("/v1/sessions").json["items"]]
+            return [item.get("relay") for item in member.get("/v1/sessions").json["items"]]
 
         if has_old_relay:
             wait_until(lambda: list_session_relays() == ["old"] * 5, "the daemons' move to the standalone relay")
-
-        def probe_and_check():
-            for process in reporters:
-                for peer_id in exchange_line(process, "witnesses")[1:]:
-                    exchange_line(process, f"sent {peer_id}")
-                    outcome = "unanswered" if peer_id == "4" else "answered"
-                    assert exchange_line(process, f"{outcome} {peer_id}") == ["finished"]
-                exchange_line(process, "failed 4")
-            time.sleep(0.2)
-            return cluster.members[0].get("/v1/daemons/4").json["item"].get("down_reporters") == [0, 1]
-
-        wait_until(probe_and_check, "the failure of daemon 4")
+        report_until_down(member, processes, 4)
 
 
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+@requires_release
+def test_reports_pass_agents_of_the_previous_release_before_and_after_the_finalization(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    leader = cluster.members[0]
+    with contextlib.ExitStack() as stack:
+        processes = start_example_daemons(stack, cluster, BINARY_DIRECTORY / "example-daemon", OLD_PROGRAM)
+        replace_program(leader, "clustermapd")
+        transfer_leadership(leader)
+        processes[4].kill()
+        report_until_down(leader, processes, 4)
+        assert exchange_line(processes[0], "witnesses") == ["probe"]
+        for member in cluster.members[1:]:
+            replace_program(member, "clustermapd")
+        switch_module(leader)
+        wait_for_witnesses(leader, 4)
+        report_until_down(leader, processes, 3)
+        assert "reports_without_proof" not in {item["code"] for item in leader.get("/v1/health").json["warnings"]}
+
+
+@requires_release
 def test_daemon_of_the_previous_release_goes_down_when_it_dies_and_health_names_its_reporters(create_cluster):
     cluster = create_cluster(member_count=1)
     member = cluster.members[0]
     with contextlib.ExitStack() as stack:
-        program = Path(os.environ["CLUSTERMAP_RELEASE_DIRECTORY"]) / "bin/example-daemon"
-        processes = start_example_daemons(stack, cluster, program)
+        processes = start_example_daemons(stack, cluster, RELEASE_DIRECTORY / "bin/example-daemon")
+        wait_for_witnesses(member, 5)
         processes[4].kill()
         for process in processes[:2]:
             assert [exchange_line(process, f"failed {target_id}") for target_id in (3, 4)] == [["reported"]] * 2

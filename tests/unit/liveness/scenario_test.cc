@@ -71,6 +71,17 @@ TEST(PartitionScenario, IsolatedRackWithAllPeersOnOneHostGoesDownAndReturnsAfter
   EXPECT_TRUE(std::ranges::all_of(fleet.daemons, [](const Daemon& daemon) { return daemon.record.up; }));
 }
 
+TEST(PartitionScenario, IsolatedRackStaysDownUnderANewLeaderThatGetsTheOtherMasksLate) {
+  SimulatedFleet fleet({.racks_per_site = 5, .hosts_per_rack = 2}, 1);
+  for (Daemon& daemon : fleet.daemons) daemon.notice_delay = daemon.rack == 0 ? 0ms : 2800ms;
+  fleet.run_for(2s);
+  isolate_daemons(fleet, select_rack(0));
+  fleet.run_for(25s);
+  fleet.change_leader();
+  fleet.run_for(15s);
+  expect_only_down(fleet, select_rack(0));
+}
+
 TEST(PartitionScenario, TwoIsolatedHostsGoDownAlthoughOnlyTheirOwnReportsArrive) {
   SimulatedFleet fleet({.racks_per_site = 4, .hosts_per_rack = 3, .daemons_per_host = 2}, 1);
   add_all_peers(fleet);
@@ -150,6 +161,21 @@ TEST(PartitionScenario, DeadMajorityOfTheWitnessesGoesDownAndIsReplaced) {
   fleet.run_for(80s);
   EXPECT_TRUE(fleet.has_witness_majority(is_running));
   expect_only_down(fleet, &Daemon::is_hung);
+}
+
+// After the second failure, the masks from before it must not look like those of another side.
+TEST(PartitionScenario, FurtherFailureOfWitnessesWithoutAMajorityMarksNoOtherRackDown) {
+  SimulatedFleet fleet({.racks_per_site = 20, .hosts_per_rack = 2}, 1);
+  add_all_peers(fleet);
+  fleet.run_for(2s);
+  const map::WitnessSet set(fleet.records);
+  for (const size_t failed_count : {5, 7}) {
+    for (size_t index = 0; index < failed_count; ++index) {
+      for (const DaemonId id : set.get_daemon_ids(index)) fleet.daemons[id].is_hung = true;
+    }
+    fleet.run_for(10s);
+    expect_only_down(fleet, &Daemon::is_hung);
+  }
 }
 
 TEST(PartitionScenario, OfTwoSitesThatLoseEachOtherOneGoesDownWithAWarning) {
