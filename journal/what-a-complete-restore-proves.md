@@ -39,7 +39,8 @@ caches it still passed 10,000 chains, because another daemon had the hash. All c
 The runbook, while clients write to the example store and a client commits fences at the moment of the loss: through agents and
 four rack relays (complete in 3.3 s), and with daemons of release 0.5 below agents (complete in 2.8 s). Direct daemons of 0.5, and
 daemons that were killed with their agents, make it incomplete, as the rules say. No object and no acknowledged fence was lost.
-Also a restore without any store, and one on every member.
+Also a restore without any store, one on every member, and `--remove-keys` with `import` while the store runs behind rack relays of
+0.6 and of 0.5.
 
-Not tried: real `ssh` and systemd, relays of release 0.5, `--remove-keys` under load, and a large fleet. The simulation has no
+Not tried: real `ssh` and systemd, and a large fleet. The simulation has no
 answers of release 0.5, damaged stores, `--ignore-newer-inputs` or `--remove-keys`.
