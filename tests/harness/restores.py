@@ -76,3 +76,14 @@ def restore_cluster(
         finish_restore(cluster)
         reinstate_admin_token(cluster, previous_token)
     return summary
+
+
+def assume_hidden_boot(daemon: dict[str, Any]) -> dict[str, Any]:
+    """Returns an item of /v1/daemons as a restore rewrites it, if its disk is lost or has not booted."""
+    is_lost = daemon.get("lost_epoch", 0) > daemon["up_from_epoch"]
+    is_unused = daemon["public_key"] and not daemon["addresses"]
+    if is_unused:
+        daemon = daemon | {"instance_id": "unknown"}
+    if is_lost:
+        daemon = daemon | {"lost_epoch": daemon["up_from_epoch"] - 1}
+    return {name: value for name, value in daemon.items() if name != "version" or not (is_lost or is_unused)}

@@ -6,7 +6,7 @@ from harness.agents import create_key_file
 from harness.fixtures import extract_fixture, replace_cluster_id
 from harness.load import list_items
 from harness.releases import OLD_PROGRAM, requires_release
-from harness.restores import restore_cluster, run_restore, save_backup
+from harness.restores import assume_hidden_boot, restore_cluster, run_restore, save_backup
 from harness.upgrades import contains_fields, replace_program, switch_module
 from integration.restore.support import FENCE, create_pool, list_values, write_cache
 
@@ -21,17 +21,6 @@ def load_fixture(create_cluster, tmp_path, archive):
     cluster = create_cluster(member_count=1, start=False)
     replace_cluster_id(cluster, expected["cluster_id"])
     return cluster, expected, tmp_path / "fixture"
-
-
-def assume_hidden_boot(daemon):
-    """Returns the item as a restore rewrites it, if its disk is lost or has not booted."""
-    is_lost = daemon.get("lost_epoch", 0) > daemon["up_from_epoch"]
-    is_unused = daemon["public_key"] and not daemon["addresses"]
-    if is_unused:
-        daemon = daemon | {"instance_id": "unknown"}
-    if is_lost:
-        daemon = daemon | {"lost_epoch": daemon["up_from_epoch"] - 1}
-    return {name: value for name, value in daemon.items() if name != "version" or not (is_lost or is_unused)}
 
 
 def check_restored_cluster(cluster, inputs, expected_records):

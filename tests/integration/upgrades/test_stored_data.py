@@ -9,7 +9,7 @@ from harness import wait_until
 from harness.fixtures import extract_fixture, list_all_records, list_epochs, locate_objects, replace_cluster_id
 from harness.load import list_items
 from harness.releases import OLD_PROGRAM, requires_release
-from harness.restores import restore_cluster
+from harness.restores import assume_hidden_boot, restore_cluster
 from harness.subscribers import grant_client
 from harness.upgrades import (
     check_equal_results,
@@ -67,6 +67,8 @@ def check_records(records, expected_records, is_restored=False):
             # The other fields describe the connection.
             stored_fields = ("host", "public_key", "rack", "version")
             expected_items = [{name: item[name] for name in stored_fields if name in item} for item in expected_items]
+        if is_restored and path == "daemons":
+            expected_items = list(map(assume_hidden_boot, expected_items))
         if is_restored and path == "tokens":
             # A restore replaces their secrets.
             assert {item["name"] for item in expected_items} <= {item["name"] for item in records[path]}
