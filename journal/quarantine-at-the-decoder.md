@@ -1,6 +1,7 @@
 # The quarantine covers every decoding of a record
 
-Status: current. Lookups on an application's own threads remain outside it.
+Status: current, except for [the restart of the controller](quarantined-record-is-not-absent.md). Lookups on an
+application's own threads remain outside it.
 
 ## Problem
 
