@@ -158,9 +158,16 @@ void PeerNetwork::handle_frame(MemberId peer_id, pb::GenerationStamp& stamp, std
 
 void PeerNetwork::check_capabilities(MemberId peer_id, pb::MemberStatus& status) {
   compat::add_undeclared_release(status);
-  peers_[peer_id].lacks_capabilities = (status.capabilities() & kRequiredCapabilities) != kRequiredCapabilities;
-  if (!peers_[peer_id].lacks_capabilities) return;
-  close_outbound(peer_id, "it runs release 0.4 or earlier, and this member needs 0.5 or later", kRefusedReconnectDelay);
+  const char* refusal = nullptr;
+  if ((status.capabilities() & kRequiredCapabilities) != kRequiredCapabilities) {
+    refusal = "it runs release 0.4 or earlier, and this member needs 0.5 or later";
+  } else if (!guard_.get_stamp().generation().empty() && (status.capabilities() & kReadsCommandTraits) == 0) {
+    // It could follow the log past the finalization, and would then vote and lead without the new rules.
+    refusal = "it runs release 0.5, and the finalized cluster needs 0.6 or later";
+  }
+  peers_[peer_id].lacks_capabilities = refusal != nullptr;
+  if (refusal == nullptr) return;
+  close_outbound(peer_id, refusal, kRefusedReconnectDelay);
   close_inbound(peer_id);
 }
 

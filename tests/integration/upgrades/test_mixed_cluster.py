@@ -1,6 +1,7 @@
 """Each rule of release 0.5 holds while its members and those of this build answer and lead."""
 
 import hashlib
+import shutil
 import subprocess
 
 import pytest
@@ -11,7 +12,13 @@ from clustermapctl.command_line import parse_command_line
 from harness import BINARY_DIRECTORY, wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.releases import OLD_CLUSTERMAPCTL, OLD_PROGRAM, requires_release
-from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command, make_repair_command
+from harness.replica_connection import (
+    ReplicaConnection,
+    make_daemon_command,
+    make_local_command,
+    make_repair_command,
+    read_replica_status,
+)
 from harness.tokens import create_token
 from harness.upgrades import check_equal_results, replace_program, switch_module, transfer_leadership
 
@@ -202,3 +209,22 @@ def test_previous_release_refuses_the_store_and_the_backup_after_the_finalizatio
     restore_command = [OLD_PROGRAM, "backup", "restore", "--config", config_file, "--file", tmp_path / "backup"]
     process = subprocess.run(restore_command, capture_output=True, text=True, check=False)
     assert process.returncode != 0 and "store format version 1003" in process.stderr
+
+
+def test_member_of_the_previous_release_does_not_join_after_the_finalization(create_cluster):
+    """The log still starts at index 1, so no snapshot shows that member a format that it refuses."""
+    member, _, reinstalled_member = start_members(create_cluster, "new new new")
+    cluster = member.cluster
+    switch_module(member)
+    reinstalled_member.terminate()
+    shutil.rmtree(reinstalled_member.data_directory)
+    reinstalled_member.start(OLD_PROGRAM)
+    wait_until(lambda: "it runs release 0.5," in member.log_file.read_text(), "the refusal")
+    transfer = member.send_request("POST", "/v1/leader/transfer", {"member_id": reinstalled_member.id})
+    assert transfer.status != 200
+    assert member.send_command(make_daemon_command(0)).status == 200
+    assert not read_replica_status(reinstalled_member).quorum
+
+    replace_program(reinstalled_member, "clustermapd")
+    transfer_leadership(reinstalled_member)
+    check_equal_results(cluster)
