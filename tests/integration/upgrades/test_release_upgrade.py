@@ -173,41 +173,58 @@ def check_new_requests_are_refused(cluster):
         assert member.send_command(NEW_COMMAND).json["error"]["field"] == "type", member.id
 
 
-def test_upgrade_and_rollback_under_load_lose_nothing(cluster, deployment):
-    members, top_relay, leaf_relay = cluster.members, deployment.top_relay, deployment.leaf_relay
+@contextlib.contextmanager
+def run_checked_load(cluster, deployment):
+    """Afterwards, asserts that no write has failed or is lost, and that all members and subscribers agree."""
     # This leaves daemons without features up, so that the splits of the cycles require none.
     deployment.check_service()
     with BackgroundLoad(cluster, rate=50) as load, run_command_cycles(cluster):
-        start_relay(top_relay, NEW_PROGRAM)
-        deployment.check_service()
+        yield
+    assert load.get_failures() == []
+    for member in cluster.members:
+        load.check_writes(member)
+    deployment.check_histories()
+    check_equal_results(cluster)
+
+
+@pytest.mark.parametrize("leader_release", ["old", "new"])
+def test_each_step_of_an_upgrade_under_load_loses_nothing(cluster, deployment, leader_release):
+    *upgraded_members, old_member = cluster.members
+    with run_checked_load(cluster, deployment):
+        start_relay(deployment.top_relay, NEW_PROGRAM)
+        if leader_release == "old":
+            deployment.check_service()
+        for member in upgraded_members:
+            replace_program(member, NEW_PROGRAM, erase_disk=member is upgraded_members[2])
+            transfer_leadership(old_member if leader_release == "old" else member)
+            check_new_requests_are_refused(cluster)
+            assert finalize_upgrade(member)["error"]["code"] == "upgrade_blocked"
+            deployment.check_service()
+
+
+def test_rollback_and_second_upgrade_under_load_lose_nothing(cluster, deployment):
+    members = cluster.members
+    with run_checked_load(cluster, deployment):
+        start_relay(deployment.top_relay, NEW_PROGRAM)
         for member in members[:-1]:
             replace_program(member, NEW_PROGRAM, erase_disk=member is members[2])
-            for leader in (member, members[-1]):
-                transfer_leadership(leader)
-                check_new_requests_are_refused(cluster)
-                assert finalize_upgrade(member)["error"]["code"] == "upgrade_blocked"
-                deployment.check_service()
-
-        # The rollback before the finalization.
-        start_relay(leaf_relay, NEW_PROGRAM)
-        for member in members[:-1]:
-            replace_program(member, OLD_PROGRAM, erase_disk=member is members[1])
-        start_relay(top_relay, OLD_PROGRAM)
+        # The previous release must then read what a leader of this one has written.
+        transfer_leadership(members[0])
         deployment.check_service()
 
-        start_relay(top_relay, NEW_PROGRAM)
+        start_relay(deployment.leaf_relay, NEW_PROGRAM)
+        for member in members[:-1]:
+            replace_program(member, OLD_PROGRAM, erase_disk=member is members[1])
+        start_relay(deployment.top_relay, OLD_PROGRAM)
+        deployment.check_service()
+
+        start_relay(deployment.top_relay, NEW_PROGRAM)
         for member in members:
             replace_program(member, NEW_PROGRAM)
         check_new_requests_are_refused(cluster)
         deployment.check_service()
         switch_module(members[0])
         deployment.check_service()
-
-    assert load.get_failures() == []
-    for member in members:
-        load.check_writes(member)
-    deployment.check_histories()
-    check_equal_results(cluster)
     assert members[0].send_command(NEW_COMMAND).json["error"]["code"] == "not_found"
     deployment.check_service()
 
