@@ -48,6 +48,8 @@ class ReplicaClient {
   // True without quorum, and unless get_state() has every command that was acknowledged 2 s ago. Periodic read barriers
   // establish that, so a slow link or a pause of this process cannot hide it.
   bool is_stale() const;
+  // False before the first snapshot and while the replica's disk is suspect.
+  bool has_records() const { return get_state().epoch != 0 && !get_status().suspect(); }
   // Unix time by the clocks of a majority, as in the timestamps of commands. It counts on by os::BootClock, which never
   // steps, and while stale from the last certain time. Unless has_cluster_time(), it is this machine's wall clock.
   int64_t get_cluster_time_ms() const;

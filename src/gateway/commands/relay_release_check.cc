@@ -19,8 +19,8 @@ constexpr auto kOutdatedReportTimeout = 4s;
 
 class ReleaseCollector final : public RelayQueries::Collector {
  public:
-  ReleaseCollector(const Services& services, std::function<void(Status)> on_done)
-      : services_(services), on_done_(std::move(on_done)) {}
+  ReleaseCollector(const ReplicaClient& replica, const HealthMonitor& health, std::function<void(Status)> on_done)
+      : replica_(replica), health_(health), on_done_(std::move(on_done)) {}
 
   bool add_answer(const RelayQueries::ProcessId& process_id, const pb::RelayAnswer& answer) override {
     answers_[process_id] = answer;
@@ -42,10 +42,10 @@ class ReleaseCollector final : public RelayQueries::Collector {
       counter.add_answer(id.first, answer);
     }
     FleetMonitor fleet;
-    fleet.update_warnings(services_.replica.get_state().records, answers);
+    fleet.update_warnings(replica_.get_state().records, answers);
     // Health also has a relay that has just fallen silent, and may still be running.
     std::set<std::string> messages;
-    for (const auto& warnings : {fleet.get_relay_warnings(), services_.health.get_warnings()}) {
+    for (const auto& warnings : {fleet.get_relay_warnings(), health_.get_warnings()}) {
       for (const Warning& warning : warnings) {
         if (warning.code() == "relay_outdated") messages.insert(warning.message());
       }
@@ -56,7 +56,7 @@ class ReleaseCollector final : public RelayQueries::Collector {
                    fmt::format("{}; upgrade or stop each of them", fmt::join(messages, "; "))};
     }
 
-    const pb::ReplicaStatus& status = services_.replica.get_status();
+    const pb::ReplicaStatus& status = replica_.get_status();
     for (const pb::ReplicaStatus::Member& member : status.members()) {
       if (member.reachable()) continue;
       if (elapsed_time < kMemberTimeout) return std::nullopt;
@@ -64,7 +64,7 @@ class ReleaseCollector final : public RelayQueries::Collector {
                    fmt::format("member {} is unreachable; start it or remove it", member.id())};
     }
     std::set<MemberId> silent_member_ids = counter.list_silent_members(status);
-    silent_member_ids.merge(services_.health.list_silent_gateways());
+    silent_member_ids.merge(health_.list_silent_gateways());
     if (!status.quorum() || !silent_member_ids.empty()) {
       if (elapsed_time < kAnswerTimeout) return std::nullopt;
       if (!status.quorum()) return make_no_quorum_error();
@@ -77,19 +77,20 @@ class ReleaseCollector final : public RelayQueries::Collector {
     return Status();
   }
 
-  const Services& services_;
+  const ReplicaClient& replica_;
+  const HealthMonitor& health_;
   std::function<void(Status)> on_done_;
   std::map<RelayQueries::ProcessId, pb::RelayAnswer> answers_;
 };
 
 }  // namespace
 
-void check_relay_releases(Services& services, const std::string& principal,
-                          const std::function<void(Status)>& on_done) {
+void check_relay_releases(const ReplicaClient& replica, RelayQueries& relays, const HealthMonitor& health,
+                          const std::string& principal, const std::function<void(Status)>& on_done) {
   pb::RelayQuery query;
   query.set_metrics(true);
   const Status status =
-      services.relays.start_query(principal, query, std::make_unique<ReleaseCollector>(services, on_done));
+      relays.start_query(principal, query, std::make_unique<ReleaseCollector>(replica, health, on_done));
   if (!status) on_done(status);
 }
 

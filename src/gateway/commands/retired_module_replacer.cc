@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/encoding.h"
-#include "gateway/commands/relay_release_check.h"
+#include "gateway/responses.h"
 #include "net/ed25519.h"
 #include "sandbox/engine.h"
 
@@ -15,20 +15,23 @@ constexpr std::chrono::seconds kRetryInterval{2};
 
 }  // namespace
 
-RetiredModuleReplacer::RetiredModuleReplacer(Services& services) : services_(services), timer_(services.loop) {
-  timer_.start_periodic(kCheckInterval, [this] {
+RetiredModuleReplacer::RetiredModuleReplacer(net::EventLoop& loop, const OfferedModule& offered_module,
+                                             const ReplicaClient& replica, Submitter& submitter, RelayQueries& relays,
+                                             const HealthMonitor& health)
+    : offered_module_(offered_module), replica_(replica), submitter_(submitter), timer_(loop) {
+  timer_.start_periodic(kCheckInterval, [this, &relays, &health] {
     if (!is_finalization_due()) return;
     next_attempt_time_ = net::Clock::time_point::max();
-    check_relay_releases(services_, std::string(kLocalPrincipal), [this](const Status& status) {
+    check_relay_releases(replica_, relays, health, std::string(kLocalPrincipal), [this](const Status& status) {
       status ? submit_finalization() : finish_attempt(status.error().message);
     });
   });
 }
 
 bool RetiredModuleReplacer::is_finalization_due() {
-  const pb::ReplicaStatus& status = services_.replica.get_status();
+  const pb::ReplicaStatus& status = replica_.get_status();
   if (!status.quorum() || status.leader_id() != status.member_id()) return false;
-  const EpochState& state = services_.replica.get_state();
+  const EpochState& state = replica_.get_state();
   if (const std::string module = get_active_module(state); std::exchange(checked_module_, module) != module) {
     is_retired_ = sandbox::read_module_description(state.records.find_record(kModuleCodeKey).value_or("")).is_retired();
   }
@@ -41,9 +44,9 @@ void RetiredModuleReplacer::submit_finalization() {
   command.set_principal(std::string(kLocalPrincipal));
   // The id of the generation derives from it.
   command.set_request_id(encode_hex(net::generate_challenge()));
-  command.set_description(fmt::format(R"({{"type":"upgrade.finalize","module":"{}"}})", services_.offered_module));
-  command.set_body(std::string(services_.offered_wasm));
-  services_.submitter.submit_command(std::move(command), [this](const pb::SubmitAnswer& answer) {
+  command.set_description(fmt::format(R"({{"type":"upgrade.finalize","module":"{}"}})", offered_module_.hash));
+  command.set_body(std::string(offered_module_.wasm));
+  submitter_.submit_command(std::move(command), [this](const pb::SubmitAnswer& answer) {
     finish_attempt(answer.has_result()    ? answer.result().error().message()
                    : answer.has_refused() ? answer.refused().message()
                                           : answer.unknown().message());

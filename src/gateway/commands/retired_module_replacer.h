@@ -1,6 +1,8 @@
 #pragma once
 
-#include "gateway/services.h"
+#include "gateway/commands/offered_module.h"
+#include "gateway/commands/relay_release_check.h"
+#include "gateway/commands/submitter.h"
 
 namespace clustermap::gateway {
 
@@ -8,7 +10,8 @@ namespace clustermap::gateway {
 // The conversion is a command in the log, so the members need not have stopped at the same index.
 class RetiredModuleReplacer {
  public:
-  explicit RetiredModuleReplacer(Services& services);
+  RetiredModuleReplacer(net::EventLoop& loop, const OfferedModule& offered_module, const ReplicaClient& replica,
+                        Submitter& submitter, RelayQueries& relays, const HealthMonitor& health);
 
  private:
   bool is_finalization_due();
@@ -16,7 +19,9 @@ class RetiredModuleReplacer {
   // Logs `reason` unless it is empty, and permits the next attempt.
   void finish_attempt(const std::string& reason);
 
-  Services& services_;
+  const OfferedModule& offered_module_;
+  const ReplicaClient& replica_;
+  Submitter& submitter_;
   net::Timer timer_;
   std::string checked_module_;  // The hash to which `is_retired_` refers.
   bool is_retired_ = false;

@@ -10,7 +10,6 @@
 #include "gateway/http/authentication.h"
 #include "gateway/http/target.h"
 #include "gateway/responses.h"
-#include "gateway/services.h"
 #include "protocol/quarantine.h"
 
 namespace clustermap::gateway {
@@ -19,12 +18,12 @@ namespace {
 constexpr size_t kMaxRequestIdBytes = 128;
 
 // Returns nullptr after it has responded with an error.
-const Route* find_route(Exchange& exchange) {
+const Route* find_route(std::span<const Route> routes, Exchange& exchange) {
   const std::string_view path = get_path(exchange.target);
   // OPTIONS is the default method of HAProxy's health check.
   if (exchange.method == "OPTIONS" && path == "/readyz") exchange.method = "GET";
   std::vector<std::string_view> allowed_methods;
-  for (const Route& route : get_routes()) {
+  for (const Route& route : routes) {
     const std::string_view method = route.name.substr(0, route.name.find(' '));
     auto argument = match_path(get_path(route.name.substr(method.size() + 1)), path);
     if (!argument) continue;
@@ -59,50 +58,11 @@ void check_parameter_names(const Route& route, const Exchange& exchange) {
   }
 }
 
-void check_cluster_id(const Services& services, const Exchange& exchange) {
-  if (exchange.cluster_id.empty() || exchange.cluster_id == services.config.cluster_id) return;
-  throw Error{ErrorCode::kWrongCluster,
-              fmt::format("this member does not belong to cluster_id '{}'", exchange.cluster_id),
-              "Clustermap-Cluster-Id"};
-}
-
-void check_consistency(const Services& services, const Exchange& exchange) {
-  if (const auto entry = exchange.parameters.find("consistency"); entry != exchange.parameters.end()) {
-    if (entry->second != "linearizable") throw_invalid_parameter(entry->first, "must be 'linearizable' or absent");
-    if (exchange.is_stale) throw make_no_quorum_error();
-  }
-  const EpochNumber epoch = services.replica.get_state().epoch;
-  const EpochNumber min_epoch = find_integer(exchange.parameters, "min_epoch").value_or(0);
-  if (epoch < min_epoch) {
-    throw Error{ErrorCode::kEpochNotReached,
-                fmt::format("this member has epoch {}, below min_epoch {}", epoch, min_epoch), "min_epoch"};
-  }
-}
-
 void check_lost_epoch(const ReplicaClient& replica) {
   if (const EpochNumber lost_epoch = replica.get_status().lost_epoch(); replica.get_state().epoch < lost_epoch) {
     throw Error{ErrorCode::kRecovering,
                 fmt::format("this member has lost epoch {}, and serves no older one", lost_epoch)};
   }
-}
-
-// A connection with an open request is never replaced, so one principal's requests must not occupy all of them.
-void count_open_request(Services& services, Exchange& exchange, const Route& route) {
-  const std::string& principal = exchange.caller.principal;
-  if (principal.empty()) return;
-  const size_t max_count = services.settings.max_connections / 4 * 3;
-  exchange.is_priority = route.access == Access::kCommand && is_priority_request(exchange.body);
-  size_t& count = services.open_request_counts[principal];
-  if (count >= (exchange.is_priority ? services.settings.max_connections / 8 * 7 : max_count)) {
-    throw Error{ErrorCode::kOverloaded,
-                fmt::format("principal '{}' already has {} open requests on this member", principal, count)};
-  }
-  ++count;
-  exchange.send_response = [&services, principal,
-                            send_response = std::move(exchange.send_response)](Response response) {
-    if (--services.open_request_counts[principal] == 0) services.open_request_counts.erase(principal);
-    send_response(std::move(response));
-  };
 }
 
 Error make_uncertain_expiry_error() {
@@ -111,108 +71,11 @@ Error make_uncertain_expiry_error() {
           "clock that health reports as clock_skew"};
 }
 
-// A request may wait for a minute, and then read what was committed after the withdrawal of its token. The outcome of a
-// command is always sent: its token was checked at apply, and it may have withdrawn that token itself.
-void authenticate_again_on_response(const Services& services, Exchange& exchange) {
-  if (exchange.caller.principal.empty()) return;
-  exchange.send_response = [&services, &exchange,
-                            send_response = std::move(exchange.send_response)](Response response) {
-    const bool has_data = response.status == 200 || response.status == 409 || response.status == 504;
-    if (has_data && !response.is_outcome && find_caller(services.replica, exchange.authorization) != exchange.caller) {
-      Error error{ErrorCode::kUnauthorized, "the bearer token was revoked or rotated, or expired, during the request"};
-      if (is_expiry_uncertain(services.replica, exchange.authorization)) error = make_uncertain_expiry_error();
-      response = make_error_response(exchange, error);
-    }
-    send_response(std::move(response));
-  };
-}
-
-void call_handler(Services& services, const ExchangePtr& exchange, const Route& route) {
-  try {
-    count_open_request(services, *exchange, route);
-    authenticate_again_on_response(services, *exchange);
-    if (!exchange->is_write()) check_consistency(services, *exchange);
-    if (route.access == Access::kQuery || route.access == Access::kPlacement) check_lost_epoch(services.replica);
-    if (route.access == Access::kPlacement) {
-      if (const Status status = check_placement_inputs(services.replica.get_state().records); !status)
-        throw status.error();
-    }
-    finish_decoding();  // A failure of the handler is not caused by the caller's token.
-    route.handler(services, exchange);
-  } catch (const Error& error) {
-    send_error(*exchange, error);
-  }
-}
-
-bool authenticate_caller(const Services& services, Exchange& exchange) {
-  if (!services.has_records()) return false;
-  auto caller = find_caller(services.replica, exchange.authorization);
-  if (caller) exchange.caller = std::move(*caller);
-  return caller.has_value();
-}
-
-Error record_failed_authentication(Services& services, const Exchange& exchange, const char* reason) {
-  if (services.authentication_log_bucket.try_take_tokens(1, net::Clock::now())) {
-    spdlog::warn("authentication_failed address={} route={:?} unlogged_count={} reason={}", exchange.get_peer_address(),
-                 exchange.route_name, std::exchange(services.unlogged_authentication_count, 0), reason);
-  } else {
-    ++services.unlogged_authentication_count;
-  }
-  return {ErrorCode::kUnauthorized, reason};
-}
-
-std::optional<Error> check_caller(Services& services, Exchange& exchange) {
-  if (exchange.is_write() && exchange.needs_quorum && exchange.is_stale) return make_no_quorum_error();
-  if (!services.has_records()) {
-    return Error{ErrorCode::kRecovering, "this member serves no records until it has caught up; use another member"};
-  }
-  if (authenticate_caller(services, exchange)) return std::nullopt;
-  if (is_token_quarantined(services.replica, exchange.authorization)) {
-    return Error{ErrorCode::kUnavailable, "the record of the bearer token is quarantined on this member"};
-  }
-  if (!exchange.is_stale) {
-    if (is_expiry_uncertain(services.replica, exchange.authorization)) return make_uncertain_expiry_error();
-    return record_failed_authentication(services, exchange, "the bearer token is unknown, revoked or expired");
-  }
-  if (!services.replica.has_cluster_time() && is_expiry_uncertain(services.replica, exchange.authorization)) {
-    return Error{ErrorCode::kNoQuorum,
-                 "this member has started without quorum, so it cannot tell whether the bearer token has expired; use "
-                 "another member, or a token without an expiry"};
-  }
-  // A later epoch may have the token, so the client must try another member.
-  Error error = record_failed_authentication(
-      services, exchange, "this member has no quorum, and the bearer token is not in its stale records");
-  error.code = ErrorCode::kNoQuorum;
-  return error;
-}
-
 // Returns nullptr if `caller` is permitted.
 const char* find_missing_role(Access access, const Caller& caller) {
   if (access == Access::kAdmin || access == Access::kAdminWithoutQuorum) return caller.is_admin ? nullptr : "admin";
   if (access == Access::kBackup) return caller.may_back_up ? nullptr : "backup";
   return access == Access::kWriter && caller.is_reader ? "orchestrator" : nullptr;
-}
-
-void authorize_request(Services& services, const ExchangePtr& exchange, const Route& route) {
-  if (route.access == Access::kPublic || (route.access == Access::kStatus && !services.has_records())) {
-    return call_handler(services, exchange, route);
-  }
-  if (get_bearer_token(exchange->authorization).empty()) {
-    throw record_failed_authentication(services, *exchange,
-                                       "the request needs the header 'Authorization: Bearer TOKEN'");
-  }
-  if (route.access == Access::kCommand && authenticate_caller(services, *exchange)) {
-    return call_handler(services, exchange, route);
-  }
-  exchange->needs_quorum = route.access != Access::kAdminWithoutQuorum;
-  authenticate_after_barrier(services, exchange, [&services, exchange, &route](const Status& status) {
-    if (!status) return send_error(*exchange, status.error());
-    const char* role = find_missing_role(route.access, exchange->caller);
-    if (role == nullptr) return call_handler(services, exchange, route);
-    send_error(*exchange,
-               {ErrorCode::kForbidden, fmt::format("{} requires the {} role, which principal '{}' does not have",
-                                                   route.name, role, exchange->caller.principal)});
-  });
 }
 
 }  // namespace
@@ -226,10 +89,142 @@ void check_request_id(std::string_view request_id) {
   }
 }
 
-void route_request(Services& services, const ExchangePtr& exchange) {
+void Router::check_cluster_id(const Exchange& exchange) const {
+  if (exchange.cluster_id.empty() || exchange.cluster_id == config_.cluster_id) return;
+  throw Error{ErrorCode::kWrongCluster,
+              fmt::format("this member does not belong to cluster_id '{}'", exchange.cluster_id),
+              "Clustermap-Cluster-Id"};
+}
+
+void Router::check_consistency(const Exchange& exchange) const {
+  if (const auto entry = exchange.parameters.find("consistency"); entry != exchange.parameters.end()) {
+    if (entry->second != "linearizable") throw_invalid_parameter(entry->first, "must be 'linearizable' or absent");
+    if (exchange.is_stale) throw make_no_quorum_error();
+  }
+  const EpochNumber epoch = replica_.get_state().epoch;
+  const EpochNumber min_epoch = find_integer(exchange.parameters, "min_epoch").value_or(0);
+  if (epoch < min_epoch) {
+    throw Error{ErrorCode::kEpochNotReached,
+                fmt::format("this member has epoch {}, below min_epoch {}", epoch, min_epoch), "min_epoch"};
+  }
+}
+
+// A connection with an open request is never replaced, so one principal's requests must not occupy all of them.
+void Router::count_open_request(Exchange& exchange, const Route& route) {
+  const std::string& principal = exchange.caller.principal;
+  if (principal.empty()) return;
+  const size_t max_count = settings_.max_connections / 4 * 3;
+  exchange.is_priority = route.access == Access::kCommand && is_priority_request(exchange.body);
+  size_t& count = open_request_counts_[principal];
+  if (count >= (exchange.is_priority ? settings_.max_connections / 8 * 7 : max_count)) {
+    throw Error{ErrorCode::kOverloaded,
+                fmt::format("principal '{}' already has {} open requests on this member", principal, count)};
+  }
+  ++count;
+  exchange.send_response = [this, principal, send_response = std::move(exchange.send_response)](Response response) {
+    if (--open_request_counts_[principal] == 0) open_request_counts_.erase(principal);
+    send_response(std::move(response));
+  };
+}
+
+// A request may wait for a minute, and then read what was committed after the revocation of its token. The outcome of a
+// command is always sent: its token was checked at apply, and it may have revoked that token itself.
+void Router::authenticate_again_on_response(Exchange& exchange) const {
+  if (exchange.caller.principal.empty()) return;
+  exchange.send_response = [this, &exchange, send_response = std::move(exchange.send_response)](Response response) {
+    const bool has_data = response.status == 200 || response.status == 409 || response.status == 504;
+    if (has_data && !response.is_outcome && find_caller(replica_, exchange.authorization) != exchange.caller) {
+      Error error{ErrorCode::kUnauthorized, "the bearer token was revoked or rotated, or expired, during the request"};
+      if (is_expiry_uncertain(replica_, exchange.authorization)) error = make_uncertain_expiry_error();
+      response = make_error_response(exchange, error);
+    }
+    send_response(std::move(response));
+  };
+}
+
+void Router::call_handler(const ExchangePtr& exchange, const Route& route) {
+  try {
+    count_open_request(*exchange, route);
+    authenticate_again_on_response(*exchange);
+    if (!exchange->is_write()) check_consistency(*exchange);
+    if (route.access == Access::kQuery || route.access == Access::kPlacement) check_lost_epoch(replica_);
+    if (route.access == Access::kPlacement) {
+      if (const Status status = check_placement_inputs(replica_.get_state().records); !status) throw status.error();
+    }
+    finish_decoding();  // A failure of the handler is not caused by the caller's token.
+    route.handler(exchange);
+  } catch (const Error& error) {
+    send_error(*exchange, error);
+  }
+}
+
+bool Router::authenticate_caller(Exchange& exchange) const {
+  if (!replica_.has_records()) return false;
+  auto caller = find_caller(replica_, exchange.authorization);
+  if (caller) exchange.caller = std::move(*caller);
+  return caller.has_value();
+}
+
+Error Router::record_failed_authentication(const Exchange& exchange, const char* reason) {
+  if (authentication_log_bucket_.try_take_tokens(1, net::Clock::now())) {
+    spdlog::warn("authentication_failed address={} route={:?} unlogged_count={} reason={}", exchange.get_peer_address(),
+                 exchange.route_name, std::exchange(unlogged_authentication_count_, 0), reason);
+  } else {
+    ++unlogged_authentication_count_;
+  }
+  return {ErrorCode::kUnauthorized, reason};
+}
+
+std::optional<Error> Router::check_caller(Exchange& exchange) {
+  if (exchange.is_write() && exchange.needs_quorum && exchange.is_stale) return make_no_quorum_error();
+  if (!replica_.has_records()) {
+    return Error{ErrorCode::kRecovering, "this member serves no records until it has caught up; use another member"};
+  }
+  if (authenticate_caller(exchange)) return std::nullopt;
+  if (is_token_quarantined(replica_, exchange.authorization)) {
+    return Error{ErrorCode::kUnavailable, "the record of the bearer token is quarantined on this member"};
+  }
+  if (!exchange.is_stale) {
+    if (is_expiry_uncertain(replica_, exchange.authorization)) return make_uncertain_expiry_error();
+    return record_failed_authentication(exchange, "the bearer token is unknown, revoked or expired");
+  }
+  if (!replica_.has_cluster_time() && is_expiry_uncertain(replica_, exchange.authorization)) {
+    return Error{ErrorCode::kNoQuorum,
+                 "this member has started without quorum, so it cannot tell whether the bearer token has expired; use "
+                 "another member, or a token without an expiry"};
+  }
+  // A later epoch may have the token, so the client must try another member.
+  Error error = record_failed_authentication(
+      exchange, "this member has no quorum, and the bearer token is not in its stale records");
+  error.code = ErrorCode::kNoQuorum;
+  return error;
+}
+
+void Router::authorize_request(const ExchangePtr& exchange, const Route& route) {
+  if (route.access == Access::kPublic || (route.access == Access::kStatus && !replica_.has_records())) {
+    return call_handler(exchange, route);
+  }
+  if (get_bearer_token(exchange->authorization).empty()) {
+    throw record_failed_authentication(*exchange, "the request needs the header 'Authorization: Bearer TOKEN'");
+  }
+  if (route.access == Access::kCommand && authenticate_caller(*exchange)) {
+    return call_handler(exchange, route);
+  }
+  exchange->needs_quorum = route.access != Access::kAdminWithoutQuorum;
+  authenticate_after_barrier(exchange, [this, exchange, &route](const Status& status) {
+    if (!status) return send_error(*exchange, status.error());
+    const char* role = find_missing_role(route.access, exchange->caller);
+    if (role == nullptr) return call_handler(exchange, route);
+    send_error(*exchange,
+               {ErrorCode::kForbidden, fmt::format("{} requires the {} role, which principal '{}' does not have",
+                                                   route.name, role, exchange->caller.principal)});
+  });
+}
+
+void Router::route_request(const ExchangePtr& exchange) {
   try {
     exchange->is_request_id_generated = !exchange->has_idempotency_key;
-    const Route* route = find_route(*exchange);
+    const Route* route = find_route(routes_, *exchange);
     if (route == nullptr) return;
     if (route->name.find("{request_id}") != std::string_view::npos) {
       // HTTP strips the outer whitespace of Idempotency-Key, so the command that was sent with this text has no such
@@ -238,23 +233,23 @@ void route_request(Services& services, const ExchangePtr& exchange) {
       if (exchange->is_write()) exchange->request_id = exchange->path_argument;
       exchange->is_request_id_generated = false;
     }
-    check_cluster_id(services, *exchange);
+    check_cluster_id(*exchange);
     exchange->parameters = parse_parameters(exchange->target);
     check_parameter_names(*route, *exchange);
     if (exchange->has_idempotency_key) check_request_id(exchange->request_id);
-    authorize_request(services, exchange, *route);
+    authorize_request(exchange, *route);
   } catch (const Error& error) {
     send_error(*exchange, error);
   }
 }
 
-void authenticate_after_barrier(Services& services, const ExchangePtr& exchange, std::function<void(Status)> on_done) {
-  auto on_barrier = [&services, exchange, on_done = std::move(on_done)](bool is_current) {
+void Router::authenticate_after_barrier(const ExchangePtr& exchange, std::function<void(Status)> on_done) {
+  auto on_barrier = [this, exchange, on_done = std::move(on_done)](bool is_current) {
     exchange->is_stale = !is_current;
-    const auto error = check_caller(services, *exchange);
+    const auto error = check_caller(*exchange);
     on_done(error ? Status(*error) : Status());
   };
-  services.quorum_gate.wait_for_read_barrier(std::move(on_barrier));
+  quorum_gate_.wait_for_read_barrier(std::move(on_barrier));
 }
 
 }  // namespace clustermap::gateway

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <span>
+#include <unordered_map>
 #include <vector>
 
+#include "base/token_bucket.h"
+#include "gateway/commands/quorum_gate.h"
 #include "gateway/http/exchange.h"
+#include "gateway/settings.h"
 
 namespace clustermap::gateway {
-
-struct Services;
-
-// Responds to `exchange`, now or later, or throws Error.
-using RouteHandler = void(Services& services, const ExchangePtr& exchange);
 
 enum class Access {
   kPublic,
@@ -28,20 +26,49 @@ enum class Access {
 struct Route {
   std::string_view name;  // "METHOD PATH", as in assets/openapi.json.
   Access access;
-  RouteHandler* handler;
+  std::function<void(const ExchangePtr&)> handler;  // Responds now or later, or throws Error.
   std::vector<std::string_view> parameter_names{};
 };
-
-std::span<const Route> get_routes();
-
-// Finds the route, authenticates the caller, enforces `consistency` and `min_epoch`, and calls the route's handler.
-void route_request(Services& services, const ExchangePtr& exchange);
 
 // Throws Error unless `request_id` is valid.
 void check_request_id(std::string_view request_id);
 
-// Passes a read barrier and checks the caller's token on the resulting state, then calls `on_done`. A read proceeds
-// without quorum, with `is_stale` set.
-void authenticate_after_barrier(Services& services, const ExchangePtr& exchange, std::function<void(Status)> on_done);
+// Passes each request to the handler of its route, if its caller is permitted and has not too many open requests.
+class Router {
+ public:
+  Router(const NodeConfig& config, const Settings& settings, const ReplicaClient& replica, QuorumGate& quorum_gate,
+         std::vector<Route> routes)
+      : config_(config),
+        settings_(settings),
+        replica_(replica),
+        quorum_gate_(quorum_gate),
+        routes_(std::move(routes)) {}
+
+  // Finds the route, authenticates the caller, enforces `consistency` and `min_epoch`, and calls the route's handler.
+  void route_request(const ExchangePtr& exchange);
+  // Passes a read barrier and checks the caller's token on the resulting state, then calls `on_done`. A read proceeds
+  // without quorum, with `is_stale` set.
+  void authenticate_after_barrier(const ExchangePtr& exchange, std::function<void(Status)> on_done);
+
+ private:
+  void check_cluster_id(const Exchange& exchange) const;
+  void check_consistency(const Exchange& exchange) const;
+  void count_open_request(Exchange& exchange, const Route& route);
+  void authenticate_again_on_response(Exchange& exchange) const;
+  void call_handler(const ExchangePtr& exchange, const Route& route);
+  bool authenticate_caller(Exchange& exchange) const;
+  Error record_failed_authentication(const Exchange& exchange, const char* reason);
+  std::optional<Error> check_caller(Exchange& exchange);
+  void authorize_request(const ExchangePtr& exchange, const Route& route);
+
+  const NodeConfig& config_;
+  const Settings& settings_;
+  const ReplicaClient& replica_;
+  QuorumGate& quorum_gate_;
+  const std::vector<Route> routes_;
+  std::unordered_map<std::string, size_t> open_request_counts_;  // By principal; never 0.
+  TokenBucket authentication_log_bucket_{1, 10};
+  uint64_t unlogged_authentication_count_ = 0;
+};
 
 }  // namespace clustermap::gateway

@@ -21,22 +21,20 @@ constexpr const char* kStylesheet =
 
 }  // namespace
 
-void handle_get_openapi(Services& /*services*/, const ExchangePtr& exchange) {
-  exchange->send_response({200, kOpenApiDocument});
-}
+void handle_get_openapi(const ExchangePtr& exchange) { exchange->send_response({200, kOpenApiDocument}); }
 
-void handle_get_page(Services& /*services*/, const ExchangePtr& exchange) {
+void handle_get_page(const ExchangePtr& exchange) {
   exchange->send_response({200, kPage, "text/html; charset=utf-8",
                            "Content-Security-Policy: default-src 'self'; img-src data:; form-action 'none'; "
                            "frame-ancestors 'none'\r\n"});
 }
 
-void handle_get_script(Services& /*services*/, const ExchangePtr& exchange) {
+void handle_get_script(const ExchangePtr& exchange) {
   exchange->send_response(
       {200, exchange->route_name == "GET /dom.js" ? kDomScript : kScript, "text/javascript; charset=utf-8"});
 }
 
-void handle_get_stylesheet(Services& /*services*/, const ExchangePtr& exchange) {
+void handle_get_stylesheet(const ExchangePtr& exchange) {
   exchange->send_response({200, kStylesheet, "text/css; charset=utf-8"});
 }
 

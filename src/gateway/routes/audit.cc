@@ -7,7 +7,7 @@ namespace clustermap::gateway {
 namespace {
 
 // Calls `on_found` with the index of the first command whose timestamp is at least `time_ms`.
-void find_first_command(Services& services, const ExchangePtr& exchange, int64_t time_ms,
+void find_first_command(const HistoryServices& services, const ExchangePtr& exchange, int64_t time_ms,
                         const std::function<void(CommandIndex)>& on_found) {
   pb::ReplicaRequest request;
   request.mutable_list_results()->set_min_timestamp_ms(time_ms);
@@ -22,7 +22,8 @@ void find_first_command(Services& services, const ExchangePtr& exchange, int64_t
                                });
 }
 
-void send_results(Services& services, const ExchangePtr& exchange, pb::ReplicaRequest request, CommandIndex since) {
+void send_results(const HistoryServices& services, const ExchangePtr& exchange, pb::ReplicaRequest request,
+                  CommandIndex since) {
   pb::ReplicaRequest::ListResults& list = *request.mutable_list_results();
   if (!list.descending()) list.set_first_command_index(std::max<CommandIndex>(list.first_command_index(), since));
   services.history.serve_read(
@@ -50,7 +51,7 @@ void send_results(Services& services, const ExchangePtr& exchange, pb::ReplicaRe
 
 }  // namespace
 
-void handle_list_results(Services& services, const ExchangePtr& exchange) {
+void handle_list_results(const HistoryServices& services, const ExchangePtr& exchange) {
   Parameters& parameters = exchange->parameters;
   const std::string& order = parameters.try_emplace("order", "asc").first->second;
   if (order != "asc" && order != "desc") throw_invalid_parameter("order", "must be 'asc' or 'desc'");

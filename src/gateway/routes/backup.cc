@@ -18,10 +18,10 @@ struct Download {
   ~Download() { --count; }
 
   static inline std::atomic<int> count = 0;
-  std::optional<replica::BackupStream> stream;  // Only Services::backup_thread reads from it.
+  std::optional<replica::BackupStream> stream;  // Only `backup_thread` reads from it.
 };
 
-void read_part(Services& services, const ExchangePtr& exchange, const std::shared_ptr<Download>& download,
+void read_part(const BackupServices& services, const ExchangePtr& exchange, const std::shared_ptr<Download>& download,
                const BodyPartHandler& on_part) {
   const auto read_stream = [&config = services.config, download]() -> Result<std::string> {
     try {
@@ -41,7 +41,7 @@ void read_part(Services& services, const ExchangePtr& exchange, const std::share
 
 }  // namespace
 
-void handle_get_backup(Services& services, const ExchangePtr& exchange) {
+void handle_get_backup(const BackupServices& services, const ExchangePtr& exchange) {
   if (Download::count >= kMaxDownloadCount)
     throw Error{ErrorCode::kOverloaded, fmt::format("this member is already sending {} backups", kMaxDownloadCount)};
   const auto download = std::make_shared<Download>();

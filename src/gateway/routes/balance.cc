@@ -67,7 +67,7 @@ Json describe_plan(const balancer::BalancePlan& plan) {
 }
 
 // Calls `make_plan` with the records and the step ratio on the planner's thread.
-void serve_plan(Services& services, const ExchangePtr& exchange, const auto& make_plan) {
+void serve_plan(const PlanServices& services, const ExchangePtr& exchange, const auto& make_plan) {
   const uint64_t step_percent =
       find_integer(exchange->parameters, "step_percent", 1, 100).value_or(kDefaultStepPercent);
   const EpochState& state = services.replica.get_state();
@@ -88,11 +88,11 @@ void serve_plan(Services& services, const ExchangePtr& exchange, const auto& mak
 
 }  // namespace
 
-void handle_plan_balance(Services& services, const ExchangePtr& exchange) {
+void handle_plan_balance(const PlanServices& services, const ExchangePtr& exchange) {
   serve_plan(services, exchange, &balancer::plan_balance);
 }
 
-void handle_plan_reweight(Services& services, const ExchangePtr& exchange) {
+void handle_plan_reweight(const PlanServices& services, const ExchangePtr& exchange) {
   std::set<DaemonId> ids;
   for (const absl::string_view text : absl::StrSplit(exchange->parameters["daemons"], ',')) {
     ids.emplace(parse_integer("daemons", std::string(text), 0, module::kMaxDaemonId));

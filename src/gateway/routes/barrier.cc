@@ -14,7 +14,8 @@ using UnpeeredPgs = pb::ControllerAnswer::UnpeeredPgs;
 // Gathers the evidence for a Barrier from the relays and the controller.
 class BarrierCollector final : public RelayQueries::Collector {
  public:
-  BarrierCollector(Services& services, ExchangePtr exchange, EpochNumber epoch, std::chrono::milliseconds timeout)
+  BarrierCollector(const BarrierServices& services, ExchangePtr exchange, EpochNumber epoch,
+                   std::chrono::milliseconds timeout)
       : services_(services),
         exchange_(std::move(exchange)),
         epoch_(epoch),
@@ -110,7 +111,7 @@ class BarrierCollector final : public RelayQueries::Collector {
         pg.pg(), pg.pool(), check_->answer->count());
   }
 
-  Services& services_;
+  const BarrierServices& services_;
   ExchangePtr exchange_;
   EpochNumber epoch_;
   std::chrono::milliseconds timeout_;
@@ -118,7 +119,7 @@ class BarrierCollector final : public RelayQueries::Collector {
   std::shared_ptr<PeeringCheck> check_ = std::make_shared<PeeringCheck>();
 };
 
-void start_barrier(Services& services, const ExchangePtr& exchange, EpochNumber epoch,
+void start_barrier(const BarrierServices& services, const ExchangePtr& exchange, EpochNumber epoch,
                    std::chrono::milliseconds timeout) {
   pb::RelayQuery query;
   query.set_barrier_epoch(epoch);
@@ -129,7 +130,7 @@ void start_barrier(Services& services, const ExchangePtr& exchange, EpochNumber 
 
 }  // namespace
 
-void handle_barrier(Services& services, const ExchangePtr& exchange) {
+void handle_barrier(const BarrierServices& services, const ExchangePtr& exchange) {
   // On a stale map, daemons that are up could be missing.
   if (exchange->is_stale) throw make_no_quorum_error();
   const EpochState& state = services.replica.get_state();

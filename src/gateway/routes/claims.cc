@@ -23,8 +23,8 @@ Json describe_claims(const pb::ReplicaStatus& status) {
 }
 
 // Both decisions are idempotent, so a caller that gets no answer repeats them.
-void send_decision(Services& services, const ExchangePtr& exchange, pb::ReplicaRequest request) {
-  services.replica.send_request(std::move(request), [exchange](const pb::ReplicaEvent& reply) {
+void send_decision(ReplicaClient& replica, const ExchangePtr& exchange, pb::ReplicaRequest request) {
+  replica.send_request(std::move(request), [exchange](const pb::ReplicaEvent& reply) {
     if (reply.has_error())
       return send_error(*exchange, {parse_error_code(reply.error().code()), reply.error().message()});
     // Without a quorum there is no audit trail.
@@ -38,24 +38,24 @@ void send_decision(Services& services, const ExchangePtr& exchange, pb::ReplicaR
 
 }  // namespace
 
-void handle_list_claims(Services& services, const ExchangePtr& exchange) {
-  exchange->send_response(make_json_response(describe_claims(services.replica.get_status())));
+void handle_list_claims(ReplicaClient& replica, const ExchangePtr& exchange) {
+  exchange->send_response(make_json_response(describe_claims(replica.get_status())));
 }
 
-void handle_overrule_claims(Services& services, const ExchangePtr& exchange) {
+void handle_overrule_claims(ReplicaClient& replica, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"subscriber"});
   if (!fields["subscriber"].is_string())
     throw_invalid_field("subscriber", "must be a string of the form daemon:ID, agent:HOST or relay:NAME");
   pb::ReplicaRequest request;
   request.set_overruled_subscriber(fields["subscriber"].get<std::string>());
-  send_decision(services, exchange, std::move(request));
+  send_decision(replica, exchange, std::move(request));
 }
 
-void handle_resume_recovery(Services& services, const ExchangePtr& exchange) {
+void handle_resume_recovery(ReplicaClient& replica, const ExchangePtr& exchange) {
   parse_fields(exchange->body, {});
   pb::ReplicaRequest request;
   request.set_ends_listening(true);
-  send_decision(services, exchange, std::move(request));
+  send_decision(replica, exchange, std::move(request));
 }
 
 }  // namespace clustermap::gateway

@@ -77,14 +77,14 @@ int64_t get_budget_limit(const Json& fields, const std::string& name, int64_t mi
 }
 
 // Returns the limits of `budget` that exceed the current ones.
-pb::MapBudget select_raised_limits(const Services& services, pb::MapBudget budget) {
+pb::MapBudget select_raised_limits(const OperationServices& services, pb::MapBudget budget) {
   const pb::MapBudget current = decode_map_budget(services.replica.get_state().records.find_record(kMapBudgetKey));
   if (budget.max_records() <= current.max_records()) budget.clear_max_records();
   if (budget.max_bytes() <= current.max_bytes()) budget.clear_max_bytes();
   return budget;
 }
 
-void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
+void roll_back_upgrade(const OperationServices& services, const ExchangePtr& exchange) {
   // The leader refuses an empty body, unless the command is a retry.
   const auto wasm = services.replica.get_state().records.find_record(kPreviousCodeKey);
   if (wasm && sandbox::read_module_description(*wasm).record_format < abi::kOldestRollbackFormat) {
@@ -98,15 +98,15 @@ void roll_back_upgrade(Services& services, const ExchangePtr& exchange) {
 
 }  // namespace
 
-std::vector<std::string> describe_outdated_relays(const Services& services) {
+std::vector<std::string> describe_outdated_relays(const HealthMonitor& health) {
   std::vector<std::string> messages;
-  for (const Warning& warning : services.health.get_warnings()) {
+  for (const Warning& warning : health.get_warnings()) {
     if (warning.code() == "relay_outdated") messages.push_back(warning.message());
   }
   return messages;
 }
 
-void handle_get_budget(Services& services, const ExchangePtr& exchange) {
+void handle_get_budget(const OperationServices& services, const ExchangePtr& exchange) {
   const EpochState& state = services.replica.get_state();
   const pb::MapBudget budget = decode_map_budget(state.records.find_record(kMapBudgetKey));
   Json body = describe_state(state, exchange->is_stale);
@@ -117,7 +117,7 @@ void handle_get_budget(Services& services, const ExchangePtr& exchange) {
   exchange->send_response(make_json_response(body));
 }
 
-void handle_set_budget(Services& services, const ExchangePtr& exchange) {
+void handle_set_budget(const OperationServices& services, const ExchangePtr& exchange) {
   const Json fields = parse_fields(exchange->body, {"max_records", "max_bytes"});
   if (fields.empty()) throw_invalid_field("max_records", "or max_bytes is required");
   pb::MapBudget budget;
@@ -136,26 +136,26 @@ void handle_set_budget(Services& services, const ExchangePtr& exchange) {
       raised_limits, std::bind_front(submit_if_permitted, std::ref(services), exchange, std::move(command)));
 }
 
-void handle_finalize_upgrade(Services& services, const ExchangePtr& exchange) {
+void handle_finalize_upgrade(const OperationServices& services, const ExchangePtr& exchange) {
   if (get_switch(parse_fields(exchange->body, {"rollback"}), "rollback")) return roll_back_upgrade(services, exchange);
   auto command = make_operation(pb::Command::ACTIVATE_MODULE,
-                                {{"type", "upgrade.finalize"}, {"module", services.offered_module}}, 0);
-  command.set_body(std::string(services.offered_wasm));
-  if (get_active_module(services.replica.get_state()) == services.offered_module) {
+                                {{"type", "upgrade.finalize"}, {"module", services.offered_module.hash}}, 0);
+  command.set_body(std::string(services.offered_module.wasm));
+  if (get_active_module(services.replica.get_state()) == services.offered_module.hash) {
     return submit_command(services, exchange, std::move(command));
   }
   // An outdated relay would not enforce the restrictions that the new module can write.
-  check_relay_releases(services, exchange->caller.principal,
+  check_relay_releases(services.replica, services.relays, services.health, exchange->caller.principal,
                        std::bind_front(submit_if_permitted, std::ref(services), exchange, std::move(command)));
 }
 
-void handle_add_member(Services& services, const ExchangePtr& exchange) {
+void handle_add_member(const OperationServices& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"id", "address"});
   submit_command(services, exchange,
                  make_address_operation(pb::Command::ADD_MEMBER, "member.add", get_member_id(fields, "id"), fields));
 }
 
-void handle_update_member(Services& services, const ExchangePtr& exchange) {
+void handle_update_member(const OperationServices& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"address"});
   const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
   auto command = make_address_operation(pb::Command::UPDATE_MEMBER, "member.update", id, fields);
@@ -168,7 +168,7 @@ void handle_update_member(Services& services, const ExchangePtr& exchange) {
   submit_command(services, exchange, std::move(command));
 }
 
-void handle_remove_member(Services& services, const ExchangePtr& exchange) {
+void handle_remove_member(const OperationServices& services, const ExchangePtr& exchange) {
   const bool force = get_switch(parse_fields(exchange->body, {"force"}), "force");
   const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
   Json description{{"type", "member.remove"}, {"id", id}};
@@ -180,7 +180,7 @@ void handle_remove_member(Services& services, const ExchangePtr& exchange) {
   submit_command(services, exchange, std::move(command));
 }
 
-void handle_add_revocation(Services& services, const ExchangePtr& exchange) {
+void handle_add_revocation(const OperationServices& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"key_sha256", "reason"});
   const auto key = fields["key_sha256"].is_string() ? net::parse_key_sha256(fields["key_sha256"]) : std::nullopt;
   if (!key) throw_invalid_field("key_sha256", "must be a SHA-256 in 64 hexadecimal digits");
@@ -199,7 +199,7 @@ void handle_add_revocation(Services& services, const ExchangePtr& exchange) {
   submit_if_permitted(services, exchange, command, status);
 }
 
-void handle_remove_revocation(Services& services, const ExchangePtr& exchange) {
+void handle_remove_revocation(const OperationServices& services, const ExchangePtr& exchange) {
   parse_fields(exchange->body, {});
   const std::string subject = net::parse_key_sha256(exchange->path_argument).value_or(exchange->path_argument);
   if (!is_key_sha256(subject) && !(subject.starts_with(kRelayNamePrefix) && map::is_valid_name(subject))) {
@@ -212,7 +212,7 @@ void handle_remove_revocation(Services& services, const ExchangePtr& exchange) {
   submit_command(services, exchange, std::move(command));
 }
 
-void handle_transfer_leader(Services& services, const ExchangePtr& exchange) {
+void handle_transfer_leader(const OperationServices& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"member_id"});
   const MemberId id = fields["member_id"].is_null() ? 0 : get_member_id(fields, "member_id");
   const Json description{{"type", "leader.transfer"}, {"member_id", fields["member_id"]}};

@@ -53,20 +53,21 @@ void send_answer(const Exchange& exchange, const pb::SubmitAnswer& answer) {
   exchange.send_response(std::move(response));
 }
 
-void record_if_fault(Services& services, const pb::Invocation& invocation, const pb::InvocationResult* result) {
+void record_if_fault(Metrics& metrics, FaultTracker& faults, const pb::Invocation& invocation,
+                     const pb::InvocationResult* result) {
   if (result == nullptr || result->verdict() != Verdict::FAULT) return;
-  services.metrics.record_fault(result->error().fault());
-  services.faults.record_fault(invocation, result->error());
+  metrics.record_fault(result->error().fault());
+  faults.record_fault(invocation, result->error());
 }
 
-void record_if_fault(Services& services, const pb::SubmitAnswer& answer) {
-  if (answer.result().error().has_fault()) services.metrics.record_fault(answer.result().error().fault());
+void record_if_fault(Metrics& metrics, const pb::SubmitAnswer& answer) {
+  if (answer.result().error().has_fault()) metrics.record_fault(answer.result().error().fault());
 }
 
 // Performs the effects of one CommandAdmission. The pending callback owns it.
 class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
  public:
-  AdmissionDriver(Services& services, ExchangePtr exchange)
+  AdmissionDriver(const CommandServices& services, ExchangePtr exchange)
       : services_(services),
         exchange_(std::move(exchange)),
         is_preview_(get_boolean(exchange_->parameters, "dry_run")),
@@ -92,7 +93,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
   }
 
   void perform_effect(CommandAdmission::WaitForReadBarrier&) {
-    authenticate_after_barrier(services_, exchange_, [this, owner = shared_from_this()](const Status& status) {
+    services_.router.authenticate_after_barrier(exchange_, [this, owner = shared_from_this()](const Status& status) {
       dispatch_effect(admission_.handle_read_barrier(status));
     });
   }
@@ -102,7 +103,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
         std::move(effect.invocation),
         [this, owner = shared_from_this()](pb::Invocation& invocation, const pb::InvocationResult* result,
                                            const EpochState& state) {
-          if (admission_.is_current()) record_if_fault(services_, invocation, result);
+          if (admission_.is_current()) record_if_fault(services_.metrics, services_.faults, invocation, result);
           if (is_preview_) preview_state_ = describe_state(state, false);
           dispatch_effect(admission_.handle_dry_run(invocation, result));
         });
@@ -125,7 +126,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
   void perform_effect(CommandAdmission::SubmitCommand& effect) {
     services_.submitter.submit_command(std::move(effect.command),
                                        [this, owner = shared_from_this()](const pb::SubmitAnswer& answer) {
-                                         record_if_fault(services_, answer);
+                                         record_if_fault(services_.metrics, answer);
                                          dispatch_effect(admission_.handle_submit_answer(answer, net::Clock::now()));
                                        });
   }
@@ -168,7 +169,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
     exchange_->send_response(make_json_response(fields, 409));
   }
 
-  Services& services_;
+  const CommandServices& services_;
   const ExchangePtr exchange_;
   const bool is_preview_;
   CommandAdmission admission_;
@@ -186,11 +187,11 @@ void send_query_result(const Exchange& exchange, const pb::InvocationResult* res
 
 }  // namespace
 
-void submit_command(Services& services, const ExchangePtr& exchange, pb::Command command) {
+void submit_command(const SubmitServices& services, const ExchangePtr& exchange, pb::Command command) {
   services.submitter.submit_command(add_caller(std::move(command), *exchange),
                                     [&services, exchange](const pb::SubmitAnswer& answer) {
                                       send_answer(*exchange, answer);
-                                      record_if_fault(services, answer);
+                                      record_if_fault(services.metrics, answer);
                                     });
 }
 
@@ -202,18 +203,18 @@ void send_lookup_error(const Exchange& exchange, pb::CommandError lookup_error, 
   exchange.send_response(make_error_response(exchange, 503, lookup_error));
 }
 
-void handle_command(Services& services, const ExchangePtr& exchange) {
+void handle_command(const CommandServices& services, const ExchangePtr& exchange) {
   std::make_shared<AdmissionDriver>(services, exchange)->start_admission();
 }
 
-void handle_cancel(Services& services, const ExchangePtr& exchange) {
+void handle_cancel(const SubmitServices& services, const ExchangePtr& exchange) {
   check_request_id(exchange->request_id);
   pb::Command command;
   command.set_kind(pb::Command::CANCEL);
   submit_command(services, exchange, std::move(command));
 }
 
-void handle_query(Services& services, const ExchangePtr& exchange) {
+void handle_query(const QueryServices& services, const ExchangePtr& exchange) {
   pb::Invocation query;
   query.set_operation(pb::Invocation::QUERY);
   *query.mutable_command() = add_caller({}, *exchange);
@@ -221,7 +222,7 @@ void handle_query(Services& services, const ExchangePtr& exchange) {
   services.workers.invoke(std::move(query),
                           [&services, exchange](const pb::Invocation& invocation, const pb::InvocationResult* result,
                                                 const EpochState& state) {
-                            record_if_fault(services, invocation, result);
+                            record_if_fault(services.metrics, services.faults, invocation, result);
                             send_query_result(*exchange, result, state);
                           });
 }

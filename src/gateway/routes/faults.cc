@@ -57,7 +57,7 @@ Json::array_t group_by_cause(const Json::array_t& items) {
   return groups;
 }
 
-void render_fault(Services& services, const ExchangePtr& exchange, const FaultRenderer& render) {
+void render_fault(const FaultServices& services, const ExchangePtr& exchange, const FaultRenderer& render) {
   const std::string& id = exchange->path_argument;
   const Error not_found{ErrorCode::kNotFound, fmt::format("fault '{}' does not exist or is no longer retained", id)};
   for (const auto& report : services.faults.get_list().get_reports()) {
@@ -79,7 +79,7 @@ void render_fault(Services& services, const ExchangePtr& exchange, const FaultRe
 
 }  // namespace
 
-void handle_list_faults(Services& services, const ExchangePtr& exchange) {
+void handle_list_faults(const FaultServices& services, const ExchangePtr& exchange) {
   const auto cursor = find_integer(exchange->parameters, "cursor", 1);
   const uint32_t limit = get_limit(exchange->parameters);
   // The first page also has the newest faults before commit.
@@ -104,7 +104,7 @@ void handle_list_faults(Services& services, const ExchangePtr& exchange) {
       });
 }
 
-void handle_get_fault(Services& services, const ExchangePtr& exchange) {
+void handle_get_fault(const FaultServices& services, const ExchangePtr& exchange) {
   render_fault(services, exchange,
                [caller = exchange->caller, is_stale = exchange->is_stale](const std::string& id,
                                                                           const pb::CommandResult& result) {
@@ -112,7 +112,7 @@ void handle_get_fault(Services& services, const ExchangePtr& exchange) {
                });
 }
 
-void handle_get_fault_bundle(Services& services, const ExchangePtr& exchange) {
+void handle_get_fault_bundle(const FaultServices& services, const ExchangePtr& exchange) {
   render_fault(services, exchange,
                [records = services.replica.get_state().records, directory = services.config.module_directory](
                    const std::string&, const pb::CommandResult& result) {

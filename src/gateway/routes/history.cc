@@ -149,8 +149,9 @@ using EpochRenderer = std::function<Response(const EpochState&, PastPools&, cons
 
 // Passes what `render` makes of the epochs from `first_epoch` on to `on_response`. Reads them again if their names
 // depend on renames of pools that are not known yet.
-void read_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query, EpochNumber first_epoch,
-                 const EpochRenderer& render, const std::function<void(Response)>& on_response) {
+void read_epochs(const HistoryServices& services, const ExchangePtr& exchange, const EpochQuery& query,
+                 EpochNumber first_epoch, const EpochRenderer& render,
+                 const std::function<void(Response)>& on_response) {
   const std::shared_ptr<PastPools> pools = services.pool_history.make_past_pools();
   const auto page_exchange = std::make_shared<Exchange>(*exchange);
   page_exchange->send_response = [=, &services](Response response) {
@@ -168,9 +169,11 @@ void read_epochs(Services& services, const ExchangePtr& exchange, const EpochQue
       std::bind_front(make_rewind_request, first_epoch, query));
 }
 
-void wait_for_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query, EpochNumber first_epoch);
+void wait_for_epochs(const HistoryServices& services, const ExchangePtr& exchange, const EpochQuery& query,
+                     EpochNumber first_epoch);
 
-void send_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query, EpochNumber first_epoch) {
+void send_epochs(const HistoryServices& services, const ExchangePtr& exchange, const EpochQuery& query,
+                 EpochNumber first_epoch) {
   // Quorum may have been lost during a long poll.
   const bool is_stale = exchange->is_stale || services.replica.is_stale();
   if (is_stale && exchange->parameters.contains("consistency")) return send_error(*exchange, make_no_quorum_error());
@@ -186,7 +189,7 @@ void send_epochs(Services& services, const ExchangePtr& exchange, const EpochQue
       });
 }
 
-void wait_for_epochs(Services& services, const ExchangePtr& exchange, const EpochQuery& query,
+void wait_for_epochs(const HistoryServices& services, const ExchangePtr& exchange, const EpochQuery& query,
                      EpochNumber first_epoch) {
   const auto send_page = [&services, exchange, query, first_epoch] {
     send_epochs(services, exchange, query, first_epoch);
@@ -245,7 +248,7 @@ pb::ReplicaRequest make_result_request(const std::string& principal, const std::
   return request;
 }
 
-void handle_get_result(Services& services, const ExchangePtr& exchange) {
+void handle_get_result(const HistoryServices& services, const ExchangePtr& exchange) {
   services.history.send_lookup(
       exchange->caller.principal, make_result_request(exchange->caller.principal, exchange->path_argument),
       [exchange](const pb::ReplicaEvent& reply) {
@@ -261,7 +264,7 @@ void handle_get_result(Services& services, const ExchangePtr& exchange) {
       });
 }
 
-void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
+void handle_get_epoch(const HistoryServices& services, const ExchangePtr& exchange) {
   const EpochNumber epoch = parse_integer("epoch", exchange->path_argument, 1);
   read_epochs(
       services, exchange, EpochQuery(), epoch,
@@ -282,7 +285,7 @@ void handle_get_epoch(Services& services, const ExchangePtr& exchange) {
       exchange->send_response);
 }
 
-void handle_list_epochs(Services& services, const ExchangePtr& exchange) {
+void handle_list_epochs(const HistoryServices& services, const ExchangePtr& exchange) {
   const EpochQuery query = parse_epoch_query(exchange->parameters);
   const auto send_from = [&services, exchange, query](EpochNumber epoch) {
     wait_for_epochs(services, exchange, query, std::max<EpochNumber>(epoch, 1));

@@ -44,7 +44,7 @@ pb::Command make_operation(pb::Command::Kind kind, const Json& description, Memb
   return command;
 }
 
-void submit_if_permitted(Services& services, const ExchangePtr& exchange, const pb::Command& command,
+void submit_if_permitted(const SubmitServices& services, const ExchangePtr& exchange, const pb::Command& command,
                          const Status& status) {
   if (status) return submit_command(services, exchange, command);
   if (!exchange->has_idempotency_key) return send_error(*exchange, status.error());

@@ -14,7 +14,7 @@ bool get_switch(const Json& fields, const std::string& name);
 pb::Command make_operation(pb::Command::Kind kind, const Json& description, MemberId member_id);
 // Responds with the error of `status`, if it has one. But the retry of a command that has a result gets that result,
 // even if its precondition no longer holds.
-void submit_if_permitted(Services& services, const ExchangePtr& exchange, const pb::Command& command,
+void submit_if_permitted(const SubmitServices& services, const ExchangePtr& exchange, const pb::Command& command,
                          const Status& status);
 
 }  // namespace clustermap::gateway

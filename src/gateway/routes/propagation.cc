@@ -53,7 +53,7 @@ class AgentCollector final : public RelayQueries::Collector {
   std::map<std::string, Json*> pending_items_;  // By host.
 };
 
-void add_agent_statuses(Services& services, const std::string& principal,
+void add_agent_statuses(const QueryServices& services, const std::string& principal,
                         const AgentCollector::ResponseHandler& send_response, Response response) {
   if (response.status != 200) return send_response(std::move(response));
   Json page = Json::parse(response.body);
@@ -91,22 +91,22 @@ Json describe_propagation(const Propagation& propagation) {
 
 }  // namespace
 
-void handle_list_agents(Services& services, const ExchangePtr& exchange) {
+void handle_list_agents(const QueryServices& services, const ExchangePtr& exchange) {
   exchange->send_response = std::bind_front(add_agent_statuses, std::ref(services), exchange->caller.principal,
                                             std::move(exchange->send_response));
   handle_query(services, exchange);
 }
 
-void collect_propagation(Services& services, bool is_stale, std::function<void(Propagation)> on_done) {
+void collect_propagation(const SubscriberServices& services, bool is_stale, std::function<void(Propagation)> on_done) {
   services.background.run_task(
       [monitor = services.relays.get_propagation(),
-       records = services.has_records() ? services.replica.get_state().records : RecordSet(),
+       records = services.replica.has_records() ? services.replica.get_state().records : RecordSet(),
        member_id = services.config.member_id, is_stale,
        now = net::Clock::now()] { return monitor.collect_propagation(records, member_id, is_stale, now); },
       std::move(on_done));
 }
 
-void handle_get_propagation(Services& services, const ExchangePtr& exchange) {
+void handle_get_propagation(const SubscriberServices& services, const ExchangePtr& exchange) {
   const Json state_fields = describe_state(services.replica.get_state(), exchange->is_stale);
   collect_propagation(services, exchange->is_stale, [exchange, state_fields](const Propagation& propagation) {
     Json body = state_fields;

@@ -19,7 +19,7 @@ class PositionCollector final : public RelayQueries::Collector {
  public:
   using Handler = std::function<void(const pb::PositionReport&)>;
 
-  PositionCollector(const Services& services, Handler on_report)
+  PositionCollector(const RestoreServices& services, Handler on_report)
       : services_(services),
         generation_(encode_generation(read_generation(services.replica.get_state().records))),
         on_report_(std::move(on_report)) {}
@@ -43,7 +43,7 @@ class PositionCollector final : public RelayQueries::Collector {
   }
 
  private:
-  const Services& services_;
+  const RestoreServices& services_;
   std::string generation_;
   Handler on_report_;
   std::set<RelayQueries::ProcessId> process_ids_;
@@ -51,7 +51,8 @@ class PositionCollector final : public RelayQueries::Collector {
   feed::PositionTable table_;
 };
 
-void collect_positions(Services& services, const ExchangePtr& exchange, PositionCollector::Handler on_report) {
+void collect_positions(const RestoreServices& services, const ExchangePtr& exchange,
+                       PositionCollector::Handler on_report) {
   pb::RelayQuery query;
   query.set_positions(true);
   const Status status = services.relays.start_query(
@@ -129,7 +130,7 @@ Json describe_generation(const Generation& generation) {
   return generation ? Json{{"number", generation.number}, {"id", generation.id}} : Json();
 }
 
-void handle_get_restore(Services& services, const ExchangePtr& exchange) {
+void handle_get_restore(const RestoreServices& services, const ExchangePtr& exchange) {
   const EpochState state = services.replica.get_state();
   if (!is_restoring(state.records))
     return exchange->send_response(describe_restore(state, exchange->is_stale, nullptr));
@@ -139,7 +140,7 @@ void handle_get_restore(Services& services, const ExchangePtr& exchange) {
   });
 }
 
-void handle_finish_restore(Services& services, const ExchangePtr& exchange) {
+void handle_finish_restore(const RestoreServices& services, const ExchangePtr& exchange) {
   const Json fields = parse_fields(exchange->body, {"discard_through", "incomplete", "force"});
   const restore::FinishRequest request = parse_finish_request(fields);
   Json description{{"type", "restore.finish"}};

@@ -1,3 +1,4 @@
+#include "gateway/components.h"
 #include "gateway/routes/routes.h"
 
 namespace clustermap::gateway {
@@ -7,53 +8,79 @@ constexpr std::string_view kModuleRouteNames[] = {
 #include "gateway/routes/module_routes.inc"
 };
 
-std::vector<Route> make_routes() {
+}  // namespace
+
+std::vector<Route> make_routes(Components& parts) {
   using enum Access;
+  using std::bind_front;
+  const SubmitServices submissions{parts.replica, parts.submitter, parts.metrics, parts.history};
+  const CommandServices commands{submissions,   parts.loop,   parts.router, parts.quorum_gate,
+                                 parts.workers, parts.faults, parts.relays, parts.controller};
+  const OperationServices operations{submissions, parts.offered_module, parts.health, parts.relays};
+  const RestoreServices restores{submissions, parts.relays};
+  const QueryServices queries{parts.replica, parts.workers, parts.metrics, parts.faults, parts.relays};
+  const HistoryServices history{parts.replica, parts.history, parts.pool_history, parts.epoch_waiters};
+  const FaultServices faults{parts.config, parts.replica, parts.history, parts.faults};
+  const BarrierServices barriers{parts.replica, parts.relays, parts.controller, parts.daemon_processes};
+  const UsageServices usage{parts.replica, parts.controller, parts.background};
+  const PlanServices plans{parts.replica, parts.planner};
+  const InstanceServices instances{parts.replica, parts.instances};
+  const BackupServices backups{parts.config, parts.replica, parts.backup_thread};
+  const SubscriberServices subscribers{parts.config, parts.replica, parts.relays, parts.background};
+  const StatusServices status{subscribers,   parts.offered_module, parts.health,
+                              parts.metrics, parts.workers,        parts.server};
+
   std::vector<Route> routes{
-      {"POST /v1/commands", kCommand, handle_command, {"dry_run", "if_no_conflict_after"}},
-      {"GET /v1/commands", kToken, handle_list_results, {"since", "cursor", "principal", "order", "limit"}},
-      {"GET /v1/commands/{request_id}", kToken, handle_get_result},
-      {"POST /v1/commands/{request_id}/cancel", kWriter, handle_cancel},
+      {"POST /v1/commands", kCommand, bind_front(handle_command, commands), {"dry_run", "if_no_conflict_after"}},
+      {"GET /v1/commands",
+       kToken,
+       bind_front(handle_list_results, history),
+       {"since", "cursor", "principal", "order", "limit"}},
+      {"GET /v1/commands/{request_id}", kToken, bind_front(handle_get_result, history)},
+      {"POST /v1/commands/{request_id}/cancel", kWriter, bind_front(handle_cancel, submissions)},
 
       {"GET /v1/epochs",
        kToken,
-       handle_list_epochs,
+       bind_front(handle_list_epochs, history),
        {"since", "cursor", "limit", "changes", "previous_items", "wait_ms", "kind", "name", "pool_names"}},
-      {"GET /v1/epochs/{epoch}", kToken, handle_get_epoch},
-      {"GET /v1/faults", kToken, handle_list_faults, {"cursor", "limit"}},
-      {"GET /v1/faults/{id}", kToken, handle_get_fault},
-      {"GET /v1/faults/{id}/bundle", kAdmin, handle_get_fault_bundle},
-      {"GET /v1/sessions", kToken, handle_list_sessions, {"client"}},
-      {"GET /v1/propagation", kToken, handle_get_propagation},
-      {"GET /v1/instances", kToken, handle_get_instance, {"client", "instance_id"}},
-      {"GET /v1/safe-to-stop", kPlacement, handle_safe_to_stop, {"daemons", "host", "rack", "erase"}},
-      {"GET /v1/usage", kPlacement, handle_get_usage},
-      {"GET /v1/balance", kPlacement, handle_plan_balance, {"step_percent"}},
-      {"GET /v1/reweight", kPlacement, handle_plan_reweight, {"daemons", "weight", "step_percent"}},
-      {"GET /v1/barrier", kPlacement, handle_barrier, {"epoch", "timeout_ms"}},
+      {"GET /v1/epochs/{epoch}", kToken, bind_front(handle_get_epoch, history)},
+      {"GET /v1/faults", kToken, bind_front(handle_list_faults, faults), {"cursor", "limit"}},
+      {"GET /v1/faults/{id}", kToken, bind_front(handle_get_fault, faults)},
+      {"GET /v1/faults/{id}/bundle", kAdmin, bind_front(handle_get_fault_bundle, faults)},
+      {"GET /v1/sessions", kToken, bind_front(handle_list_sessions, subscribers), {"client"}},
+      {"GET /v1/propagation", kToken, bind_front(handle_get_propagation, subscribers)},
+      {"GET /v1/instances", kToken, bind_front(handle_get_instance, instances), {"client", "instance_id"}},
+      {"GET /v1/safe-to-stop",
+       kPlacement,
+       bind_front(handle_safe_to_stop, usage),
+       {"daemons", "host", "rack", "erase"}},
+      {"GET /v1/usage", kPlacement, bind_front(handle_get_usage, usage)},
+      {"GET /v1/balance", kPlacement, bind_front(handle_plan_balance, plans), {"step_percent"}},
+      {"GET /v1/reweight", kPlacement, bind_front(handle_plan_reweight, plans), {"daemons", "weight", "step_percent"}},
+      {"GET /v1/barrier", kPlacement, bind_front(handle_barrier, barriers), {"epoch", "timeout_ms"}},
 
-      {"GET /v1/status", kStatus, handle_get_status},
-      {"GET /v1/health", kStatus, handle_get_health},
-      {"GET /v1/budget", kToken, handle_get_budget},
-      {"POST /v1/budget", kAdmin, handle_set_budget},
-      {"GET /v1/upgrade", kToken, handle_get_upgrade},
-      {"POST /v1/upgrade/finalize", kAdmin, handle_finalize_upgrade},
-      {"GET /v1/backup", kBackup, handle_get_backup},
-      {"GET /v1/restore", kToken, handle_get_restore},
-      {"POST /v1/restore/finish", kAdmin, handle_finish_restore},
-      {"GET /v1/claims", kToken, handle_list_claims},
-      {"POST /v1/claims/overrule", kAdminWithoutQuorum, handle_overrule_claims},
-      {"POST /v1/recovery/resume", kAdminWithoutQuorum, handle_resume_recovery},
-      {"POST /v1/members", kAdmin, handle_add_member},
-      {"POST /v1/members/{id}", kAdmin, handle_update_member},
-      {"DELETE /v1/members/{id}", kAdmin, handle_remove_member},
-      {"POST /v1/revocations", kAdmin, handle_add_revocation},
-      {"DELETE /v1/revocations/{subject}", kAdmin, handle_remove_revocation},
-      {"POST /v1/leader/transfer", kAdmin, handle_transfer_leader},
+      {"GET /v1/status", kStatus, bind_front(handle_get_status, status)},
+      {"GET /v1/health", kStatus, bind_front(handle_get_health, status)},
+      {"GET /v1/budget", kToken, bind_front(handle_get_budget, operations)},
+      {"POST /v1/budget", kAdmin, bind_front(handle_set_budget, operations)},
+      {"GET /v1/upgrade", kToken, bind_front(handle_get_upgrade, status)},
+      {"POST /v1/upgrade/finalize", kAdmin, bind_front(handle_finalize_upgrade, operations)},
+      {"GET /v1/backup", kBackup, bind_front(handle_get_backup, backups)},
+      {"GET /v1/restore", kToken, bind_front(handle_get_restore, restores)},
+      {"POST /v1/restore/finish", kAdmin, bind_front(handle_finish_restore, restores)},
+      {"GET /v1/claims", kToken, bind_front(handle_list_claims, std::ref(parts.replica))},
+      {"POST /v1/claims/overrule", kAdminWithoutQuorum, bind_front(handle_overrule_claims, std::ref(parts.replica))},
+      {"POST /v1/recovery/resume", kAdminWithoutQuorum, bind_front(handle_resume_recovery, std::ref(parts.replica))},
+      {"POST /v1/members", kAdmin, bind_front(handle_add_member, operations)},
+      {"POST /v1/members/{id}", kAdmin, bind_front(handle_update_member, operations)},
+      {"DELETE /v1/members/{id}", kAdmin, bind_front(handle_remove_member, operations)},
+      {"POST /v1/revocations", kAdmin, bind_front(handle_add_revocation, operations)},
+      {"DELETE /v1/revocations/{subject}", kAdmin, bind_front(handle_remove_revocation, operations)},
+      {"POST /v1/leader/transfer", kAdmin, bind_front(handle_transfer_leader, operations)},
 
-      {"GET /metrics", kPublic, handle_get_metrics},
+      {"GET /metrics", kPublic, bind_front(handle_get_metrics, status)},
       {"GET /livez", kPublic, handle_liveness},
-      {"GET /readyz", kPublic, handle_readiness},
+      {"GET /readyz", kPublic, bind_front(handle_readiness, status)},
       {"GET /v1/openapi.json", kPublic, handle_get_openapi},
       {"GET /", kPublic, handle_get_page},
       {"GET /status.js", kPublic, handle_get_script},
@@ -61,15 +88,8 @@ std::vector<Route> make_routes() {
       {"GET /status.css", kPublic, handle_get_stylesheet},
   };
   for (const std::string_view name : kModuleRouteNames) {
-    routes.push_back({name, kQuery, name == "GET /v1/agents" ? handle_list_agents : handle_query});
+    routes.push_back({name, kQuery, bind_front(name == "GET /v1/agents" ? handle_list_agents : handle_query, queries)});
   }
-  return routes;
-}
-
-}  // namespace
-
-std::span<const Route> get_routes() {
-  static const std::vector<Route> routes = make_routes();
   return routes;
 }
 

@@ -11,7 +11,7 @@
 namespace clustermap::gateway {
 namespace {
 
-std::map<std::string, uint64_t> get_restart_counts(const Services& services) {
+std::map<std::string, uint64_t> get_restart_counts(const StatusServices& services) {
   // The supervisor may not have written the file yet.
   Json recorded = Json::parse(std::ifstream(services.config.restart_counts_file), nullptr, false);
   std::map<std::string, uint64_t> counts;
@@ -57,21 +57,22 @@ Json describe_warnings(const char* list_name, std::vector<Warning> warnings, con
   return {{"severity", get_name(max_severity)}, {list_name, std::move(items)}};
 }
 
-Json describe_status(const Services& services, const Exchange& exchange) {
+Json describe_status(const StatusServices& services, const Exchange& exchange) {
   const pb::ReplicaStatus& status = services.replica.get_status();
   // An unauthenticated caller learns only why this member is recovering.
   const bool is_authenticated = !exchange.caller.principal.empty();
   Json body{{"member_id", services.config.member_id},
             {"leader_id", status.leader_id() == 0 ? Json() : Json(status.leader_id())},
             {"quorum", status.quorum() && !exchange.is_stale}};
-  body.update(describe_state(services.has_records() ? services.replica.get_state() : EpochState(), exchange.is_stale));
+  body.update(
+      describe_state(services.replica.has_records() ? services.replica.get_state() : EpochState(), exchange.is_stale));
   body["members"] = is_authenticated ? describe_members(status) : Json::array();
   body["active_module"] = get_active_module(services.replica.get_state());
   const auto warnings = is_authenticated ? services.health.get_warnings() : services.health.get_replica_warnings();
   body.update(describe_warnings("health", warnings, exchange));
   body["restart_counts"] = get_restart_counts(services);
   body["generation"] = describe_generation(
-      services.has_records() ? read_generation(services.replica.get_state().records) : Generation());
+      services.replica.has_records() ? read_generation(services.replica.get_state().records) : Generation());
   body["ballot"] = status.ballot();
   if (is_authenticated) body["cluster_id"] = services.config.cluster_id;
   return body;
@@ -97,7 +98,7 @@ std::vector<Metrics::Sample> count_daemons(const RecordSet& records) {
   return samples;
 }
 
-std::vector<Metrics::Sample> collect_samples(const Services& services) {
+std::vector<Metrics::Sample> collect_samples(const StatusServices& services) {
   const pb::ReplicaStatus& status = services.replica.get_status();
   std::map<std::string, double> values = services.relays.get_metrics(services.config.member_id);
   values.insert(status.metrics().begin(), status.metrics().end());
@@ -131,40 +132,40 @@ std::vector<Metrics::Sample> collect_samples(const Services& services) {
 
 }  // namespace
 
-void handle_get_status(Services& services, const ExchangePtr& exchange) {
+void handle_get_status(const StatusServices& services, const ExchangePtr& exchange) {
   services.health.refresh_warnings(
       [&services, exchange] { exchange->send_response(make_json_response(describe_status(services, *exchange))); });
 }
 
-void handle_get_health(Services& services, const ExchangePtr& exchange) {
+void handle_get_health(const StatusServices& services, const ExchangePtr& exchange) {
   const auto send_health = [&services, exchange](std::vector<Warning> warnings, const EpochState& state) {
     Json body = describe_state(state, exchange->is_stale);
     const int64_t backup_time_ms = map::read_backup_time_ms(services.replica.get_state().records);
-    if (backup_time_ms != 0 && services.has_records()) body["last_backup_ms"] = backup_time_ms;
+    if (backup_time_ms != 0 && services.replica.has_records()) body["last_backup_ms"] = backup_time_ms;
     body.update(describe_warnings("warnings", std::move(warnings), *exchange));
     exchange->send_response(make_json_response(body));
   };
-  if (services.has_records()) return services.health.read_warnings(send_health);
+  if (services.replica.has_records()) return services.health.read_warnings(send_health);
   exchange->is_stale = true;
   send_health(services.health.get_replica_warnings(), EpochState());
 }
 
-void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
+void handle_get_upgrade(const StatusServices& services, const ExchangePtr& exchange) {
   const pb::ReplicaStatus& status = services.replica.get_status();
   const std::string active_module = get_active_module(services.replica.get_state());
   bool is_offered_by_all = !status.members().empty();
   bool is_pending = false;
   for (const pb::ReplicaStatus::Member& member : status.members()) {
-    is_offered_by_all &= member.offered_module() == services.offered_module;
+    is_offered_by_all &= member.offered_module() == services.offered_module.hash;
     is_pending |= !member.offered_module().empty() && member.offered_module() != active_module;
   }
-  const std::vector<std::string> outdated_relays = describe_outdated_relays(services);
+  const std::vector<std::string> outdated_relays = describe_outdated_relays(services.health);
   Json body = describe_state(services.replica.get_state(), exchange->is_stale);
   body.update(
       {{"active_module", active_module},
-       {"offered_module", services.offered_module},
+       {"offered_module", services.offered_module.hash},
        {"pending", is_pending},
-       {"can_finalize", is_offered_by_all && services.offered_module != active_module && outdated_relays.empty()},
+       {"can_finalize", is_offered_by_all && services.offered_module.hash != active_module && outdated_relays.empty()},
        {"outdated_relays", outdated_relays},
        {"members", describe_members(status)}});
   if (const auto index = services.replica.get_state().records.find_record(kCheckpointStartKey))
@@ -172,7 +173,7 @@ void handle_get_upgrade(Services& services, const ExchangePtr& exchange) {
   exchange->send_response(make_json_response(body));
 }
 
-void handle_get_metrics(Services& services, const ExchangePtr& exchange) {
+void handle_get_metrics(const StatusServices& services, const ExchangePtr& exchange) {
   const auto send_metrics = [&services, exchange](const Propagation& propagation,
                                                   std::vector<Metrics::Sample> samples) {
     std::ranges::move(collect_samples(services), std::back_inserter(samples));
@@ -189,19 +190,17 @@ void handle_get_metrics(Services& services, const ExchangePtr& exchange) {
   services.health.refresh_warnings([&services, send_metrics] {
     collect_propagation(
         services, services.replica.is_stale(), [&services, send_metrics](const Propagation& propagation) {
-          const RecordSet records = services.has_records() ? services.replica.get_state().records : RecordSet();
+          const RecordSet records = services.replica.has_records() ? services.replica.get_state().records : RecordSet();
           services.background.run_task(std::bind_front(count_daemons, records),
                                        std::bind_front(send_metrics, propagation));
         });
   });
 }
 
-void handle_liveness(Services& /*services*/, const ExchangePtr& exchange) {
-  exchange->send_response(make_json_response({{"live", true}}));
-}
+void handle_liveness(const ExchangePtr& exchange) { exchange->send_response(make_json_response({{"live", true}})); }
 
-void handle_readiness(Services& services, const ExchangePtr& exchange) {
-  if (!services.has_records() || services.replica.is_stale()) throw make_no_quorum_error();
+void handle_readiness(const StatusServices& services, const ExchangePtr& exchange) {
+  if (!services.replica.has_records() || services.replica.is_stale()) throw make_no_quorum_error();
   exchange->send_response(make_json_response({{"ready", true}}));
 }
 

@@ -8,7 +8,7 @@ using namespace std::chrono_literals;
 
 class SessionCollector final : public RelayQueries::Collector {
  public:
-  SessionCollector(Services& services, ExchangePtr exchange)
+  SessionCollector(const SubscriberServices& services, ExchangePtr exchange)
       : services_(services), exchange_(std::move(exchange)), awaited_processes_(services.relays.get_processes()) {}
 
   bool add_answer(const RelayQueries::ProcessId& process_id, const pb::RelayAnswer& answer) override {
@@ -55,7 +55,7 @@ class SessionCollector final : public RelayQueries::Collector {
     return make_json_response(make_page(std::move(fields), std::move(items), 0));
   }
 
-  Services& services_;
+  const SubscriberServices& services_;
   ExchangePtr exchange_;
   std::set<RelayQueries::ProcessId> awaited_processes_;
   Answers answers_;
@@ -64,7 +64,7 @@ class SessionCollector final : public RelayQueries::Collector {
 
 }  // namespace
 
-void handle_list_sessions(Services& services, const ExchangePtr& exchange) {
+void handle_list_sessions(const SubscriberServices& services, const ExchangePtr& exchange) {
   pb::RelayQuery query;
   query.set_sessions_of_client(exchange->parameters["client"]);
   const Status status = services.relays.start_query(exchange->caller.principal, query,

@@ -59,7 +59,7 @@ Json describe_usage(const pb::ControllerAnswer& answer) {
   return {{"has_reports", answer.expects_reports()}, {"pools", std::move(pools)}, {"daemons", std::move(daemons)}};
 }
 
-void respond_from_controller(Services& services, const ExchangePtr& exchange, pb::ControllerQuery query,
+void respond_from_controller(const UsageServices& services, const ExchangePtr& exchange, pb::ControllerQuery query,
                              std::function<Json(const pb::ControllerAnswer&)> describe_answer) {
   // The reports of a former leader, or a stale map, could hide a risk.
   if (exchange->is_stale) throw make_no_quorum_error();
@@ -78,7 +78,7 @@ void respond_from_controller(Services& services, const ExchangePtr& exchange, pb
 
 }  // namespace
 
-void handle_safe_to_stop(Services& services, const ExchangePtr& exchange) {
+void handle_safe_to_stop(const UsageServices& services, const ExchangePtr& exchange) {
   const Parameters& parameters = exchange->parameters;
   if (parameters.count("daemons") + parameters.count("host") + parameters.count("rack") != 1) {
     throw_invalid_parameter("daemons", "or host or rack is required, and only one of them");
@@ -93,7 +93,7 @@ void handle_safe_to_stop(Services& services, const ExchangePtr& exchange) {
   });
 }
 
-void handle_get_usage(Services& services, const ExchangePtr& exchange) {
+void handle_get_usage(const UsageServices& services, const ExchangePtr& exchange) {
   pb::ControllerQuery query;
   query.set_lists_usage(true);
   respond_from_controller(services, exchange, std::move(query), describe_usage);

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "gateway/barrier/declaration_poller.h"
+#include "gateway/routes/services.h"
+
+namespace clustermap::gateway {
+
+// Owns the components of a running gateway, and connects them to the replica and to each other. It has no logic or
+// state of its own, and no component or route sees it: each receives references to what it uses.
+struct Components {
+  Components(net::EventLoop& event_loop, const NodeConfig& node_config, std::string_view wasm);
+
+  net::EventLoop& loop;
+  const NodeConfig& config;
+  const OfferedModule offered_module;
+  const Settings settings;
+  net::TlsContext tls;
+  Metrics metrics;
+  DaemonProcesses daemon_processes;
+  ReplicaClient replica;
+  WorkerPool workers;
+  QuorumGate quorum_gate;
+  Submitter submitter;
+  FaultTracker faults;
+  RelayQueries relays;
+  DeclarationPoller declaration_poller{daemon_processes, relays};
+  ControllerQueries controller;
+  HealthMonitor health;
+  EpochWaiters epoch_waiters;
+  net::BackgroundThread background;  // Must not wait for the disk, because /metrics needs it.
+  InstanceRegistry instances;
+  net::BackgroundThread backup_thread{loop};
+  Planner planner;
+  PoolHistory pool_history;
+  HistoryReader history;
+  Router router;
+  HttpServer server;
+};
+
+// Defined in routes/route_table.cc. It only stores references, so `parts` may be under construction.
+std::vector<Route> make_routes(Components& parts);
+
+}  // namespace clustermap::gateway
