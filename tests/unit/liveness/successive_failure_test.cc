@@ -29,7 +29,7 @@ std::string run_failures(uint64_t seed) {
     const auto level = draw_index(3) == 0 ? &Daemon::host : &Daemon::rack;
     const bool is_killed = draw_index(2) == 0;
     std::vector<bool> is_failed(fleet.daemons.back().*level + 1);
-    for (size_t index = 0; index < is_failed.size(); ++index) is_failed[index] = draw_index(3) == 0;
+    std::generate(is_failed.begin(), is_failed.end(), [&] { return draw_index(3) == 0; });
     for (Daemon& daemon : fleet.daemons) {
       daemon.is_hung |= is_failed[daemon.*level];
       daemon.reaches_service &= !(is_killed && is_failed[daemon.*level]);
