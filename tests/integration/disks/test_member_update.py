@@ -41,10 +41,15 @@ def test_invalid_update_is_refused_and_changes_nothing(create_cluster):
     ]:
         answer = first.send_request("POST", f"/v1/members/{member_id}", {"address": address}).json
         assert (answer["status"], answer["error"]["code"]) == ("refused", code)
+    assert first.get("/v1/members").json["items"] == members
 
+
+def test_update_needs_no_finalization(create_cluster):
+    cluster = create_cluster(member_count=3)
     cluster.kill_nodes()
     for member in cluster.members:
         member.start("clustermapd-next")
-    answer = cluster.wait_for_leader().send_request("POST", "/v1/members/1", {"address": "127.0.0.1:1"}).json
-    assert answer["error"]["code"] == "upgrade_blocked"
-    assert first.get("/v1/members").json["items"] == members
+    leader = cluster.wait_for_leader()
+    assert leader.send_request("POST", "/v1/members/1", {"address": "127.0.0.1:1"}).json["status"] == "applied"
+    assert leader.get("/v1/members").json["items"][0]["address"] == "127.0.0.1:1"
+    cluster.wait_for_convergence()

@@ -163,8 +163,9 @@ def test_drain_that_would_fill_another_disk_is_refused(reporting_cluster):
 def test_undo_keeps_a_pool_that_reports_data(reporting_cluster):
     ctl, _ = reporting_cluster
     log_index = ctl.get_json("history pool a")["items"][-1]["log_index"]
-    assert "bytes" in ctl.run_command(f"undo {log_index} --yes", 4).stderr
-    assert ctl.get_json(f"undo {log_index} --dry-run --force")["change_count"] == 1
+    for options in ("--yes", "--yes --force"):
+        assert "pool delete a" in ctl.run_command(f"undo {log_index} {options}", 4).stderr
+    assert "a" in [item["name"] for item in ctl.get_json("pool list")["items"]]
 
 
 def test_repeated_drain_moves_nothing_until_every_pg_is_clean(reporting_cluster):

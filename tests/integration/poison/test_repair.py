@@ -21,7 +21,7 @@ def create_host_daemon(cluster, daemon_id):
 
 
 def list_host_daemon_ids(cluster):
-    return [item.get("id") for item in list_items(cluster, "daemons?host=h&consistency=linearizable")]
+    return [item.get("id") for item in list_items(cluster, "daemons?host=h")]
 
 
 def test_deletion_leaves_no_index_entry(create_cluster, tmp_path):

@@ -284,7 +284,7 @@ def test_version_1_hello_is_refused_whatever_the_configuration(create_replica):
     hello = get_message_type("SubscriberHello")(protocol_version=1, client_name="vm")
     with connect_without_hello(create_replica(min_protocol_version=1)) as connection:
         connection.send_request(version_1_hello=hello.SerializeToString())
-        assert "libclustermap 0.2" in expect_disconnect(connection, "unsupported_version").message
+        assert "libclustermap 0.5" in expect_disconnect(connection, "unsupported_version").message
 
 
 def test_subscriber_limit(create_replica):

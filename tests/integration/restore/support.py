@@ -24,7 +24,9 @@ def expect_backup_error(*arguments):
 
 def list_items(cluster, collection):
     separator = "&" if "?" in collection else "?"
-    return cluster.members[0].get(f"/v1/{collection}{separator}consistency=linearizable").json["items"]
+    response = cluster.members[0].get(f"/v1/{collection}{separator}consistency=linearizable")
+    assert response.status == 200, response.body
+    return response.json["items"]
 
 
 def list_values(cluster, collection, field):

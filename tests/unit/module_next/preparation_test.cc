@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/generation.h"
 #include "map/keys.h"
 #include "os/files.h"
 #include "protocol/map_budget.h"
@@ -45,6 +46,9 @@ class PreparationTest : public testing::Test {
     }
     map.records.put_record(kModuleCodeKey, wasm);
     map.records.put_record(kModuleHashKey, sandbox::compute_module_hash(wasm));
+    // A map that this module runs has a generation. Otherwise each activation would create one from its own index.
+    const std::string generation = encode_generation(create_generation(1, 0, std::string(32, 'g')));
+    for (const std::string_view key : kGenerationKeys) map.records.put_record(key, generation);
   }
 
   pb::InvocationResult apply_command(pb::Command command, Action action = pb::Command::TRACK) {
