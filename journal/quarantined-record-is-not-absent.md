@@ -25,7 +25,8 @@ A model testing the quarantine read every caller of `decode_record()`, and asked
 | Treat the controller as a follower meanwhile | Stops confirmations of alive epochs too, so one record would block all peering |
 | Epochs with such a record count as skipped | Chosen. The controller and the barrier already handle skipped epochs, so the restart is deleted |
 
-For admissions, the rule no longer asks why a record does not decode: one that exists and does not decode is `unavailable`.
+An admission now asks the decoder's hook, which also knows a quarantine of a whole kind. Calling every record that does not
+decode `unavailable` was simpler, but a malformed grant must remain a denial, as a test of the relay's protocol showed.
 
 ## Also found
 

@@ -18,11 +18,11 @@ bool is_listed_key(const RecordReader& records, const Identity& identity) {
                               : map::is_client_key(records, identity.name, identity.public_key);
 }
 
-bool is_decodable(Kind kind, std::string_view value) {
-  if (kind == Kind::kClient) return map::decode_record<fb::Client>(value) != nullptr;
-  if (kind == Kind::kDaemon) return map::decode_record<fb::Daemon>(value) != nullptr;
-  if (kind == Kind::kAgent) return map::decode_record<fb::Agent>(value) != nullptr;
-  return map::decode_record<fb::Relay>(value) != nullptr;
+// The `kind` that map::decode_record() passes to decode_hook.
+const char* get_record_kind(Kind kind) {
+  if (kind == Kind::kClient) return typeid(fb::Client).name();
+  if (kind == Kind::kDaemon) return typeid(fb::Daemon).name();
+  return kind == Kind::kAgent ? typeid(fb::Agent).name() : typeid(fb::Relay).name();
 }
 
 }  // namespace
@@ -39,11 +39,10 @@ std::string make_identity_key(const Identity& identity) {
   return identity.kind == Kind::kRelay ? map::make_relay_key(identity.name) : map::make_client_key(identity.name);
 }
 
-Status check_decodable(const RecordReader& records, const Identity& identity) {
+Status check_quarantine(const RecordReader& records, const Identity& identity) {
   const auto value = records.find_record(make_identity_key(identity));
-  if (!value || is_decodable(identity.kind, *value)) return {};
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("the record of {} is quarantined or malformed", describe_identity(identity))};
+  if (!value || decode_hook == nullptr || decode_hook(get_record_kind(identity.kind), *value)) return {};
+  return Error{ErrorCode::kUnavailable, fmt::format("the record of {} is quarantined", describe_identity(identity))};
 }
 
 Status check_instance_id(std::string_view instance_id) {
@@ -88,7 +87,7 @@ bool are_sections_permitted(const Identity& identity, SectionMask sections, Sect
 
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections) {
   if (identity.kind != Kind::kRelay && !is_listed_key(records, identity)) {
-    if (Status status = check_decodable(records, identity); !status) return status;
+    if (Status status = check_quarantine(records, identity); !status) return status;
     return Error{ErrorCode::kUnauthenticated,
                  fmt::format("the map does not list this public_key for {}", describe_identity(identity))};
   }

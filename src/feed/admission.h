@@ -37,8 +37,8 @@ std::string describe_identity(const Identity& identity);
 // The key of the record that grants the identity's access.
 std::string make_identity_key(const Identity& identity);
 
-// Returns `unavailable` if that record exists and does not decode. It then proves neither an admission nor a denial.
-Status check_decodable(const RecordReader& records, const Identity& identity);
+// Returns `unavailable` if that record or its whole kind is quarantined. It then proves no admission and no denial.
+Status check_quarantine(const RecordReader& records, const Identity& identity);
 // Returns `malformed` for an id that blocklist.add refuses, because such an instance could not be fenced.
 Status check_instance_id(std::string_view instance_id);
 // Checks `cluster_id`, `sections` and `instance_id`.

@@ -7,22 +7,22 @@
 namespace clustermap::feed {
 namespace {
 
-Status check_relay_decodable(const RecordReader& records, std::string_view relay_name) {
-  return check_decodable(records, {.kind = Identity::Kind::kRelay, .name = std::string(relay_name)});
+Status check_relay_quarantine(const RecordReader& records, std::string_view relay_name) {
+  return check_quarantine(records, {.kind = Identity::Kind::kRelay, .name = std::string(relay_name)});
 }
 
 }  // namespace
 
 Status check_relay_listed(const RecordReader& records, std::string_view relay_name) {
   if (map::find_relay(records, relay_name) != nullptr) return {};
-  if (Status status = check_relay_decodable(records, relay_name); !status) return status;
+  if (Status status = check_relay_quarantine(records, relay_name); !status) return status;
   return Error{ErrorCode::kUnauthenticated,
                fmt::format("the map does not list relay {:?}; send relay.add", relay_name)};
 }
 
 Status check_downstream_rack(const RecordReader& records, std::string_view relay_name, const Identity& downstream) {
   const std::string_view rack = map::find_relay_rack(records, relay_name);
-  if (rack.empty()) return relay_name.empty() ? Status() : check_relay_decodable(records, relay_name);
+  if (rack.empty()) return relay_name.empty() ? Status() : check_relay_quarantine(records, relay_name);
   // The upstream would drop its boot notice.
   if (downstream.is_daemon() && (kBaselineFeatures & ~downstream.features) != 0) {
     return Error{ErrorCode::kUnavailable,

@@ -13,10 +13,17 @@ namespace {
 
 using Kind = Identity::Kind;
 
-// A quarantined record decodes as a malformed one.
-constexpr std::string_view kUndecodableValue = "undecodable";
+constexpr std::string_view kQuarantinedValue = "quarantined";
 
-TEST(Admission, UndecodableRecordIsNoDenial) {
+class Admission : public testing::Test {
+ protected:
+  Admission() {
+    decode_hook = [](const char* /*kind*/, std::string_view value) { return value != kQuarantinedValue; };
+  }
+  ~Admission() override { decode_hook = nullptr; }
+};
+
+TEST_F(Admission, QuarantinedRecordIsNoDenial) {
   for (const Kind kind : {Kind::kClient, Kind::kDaemon, Kind::kAgent, Kind::kRelay}) {
     const Identity identity{.kind = kind, .name = "name"};
     RecordSet records;
@@ -25,20 +32,21 @@ TEST(Admission, UndecodableRecordIsNoDenial) {
           kind == Kind::kRelay ? check_relay_listed(records, identity.name) : authorize_identity(records, identity, 0);
       return status.error().code;
     };
+    records.put_record(make_identity_key(identity), "malformed");
     EXPECT_EQ(get_error_code(), ErrorCode::kUnauthenticated);
-    records.put_record(make_identity_key(identity), kUndecodableValue);
+    records.put_record(make_identity_key(identity), kQuarantinedValue);
     EXPECT_EQ(get_error_code(), ErrorCode::kUnavailable);
   }
 }
 
-TEST(Admission, RelayThatCannotDecodeItsRackAdmitsNobody) {
+TEST_F(Admission, RelayThatCannotDecodeItsRackAdmitsNobody) {
   RecordSet records;
-  records.put_record(map::make_relay_key("top"), kUndecodableValue);
+  records.put_record(map::make_relay_key("top"), kQuarantinedValue);
   EXPECT_FALSE(check_downstream_rack(records, "top", {.name = "vm"}));
   EXPECT_TRUE(check_downstream_rack(records, "", {.name = "vm"}));
 }
 
-TEST(Admission, VerdictRefusesARemovedRelay) {
+TEST_F(Admission, VerdictRefusesARemovedRelay) {
   EpochState state{.epoch = 2};
   const pb::AccessQuery query = encode_access_query({.kind = Kind::kRelay, .name = "edge"}, /*epoch=*/1);
   EXPECT_NE(find_access_refusal(state, query), "");
