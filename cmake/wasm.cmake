@@ -40,7 +40,8 @@ function(add_wasm_objects name)
               -c ${source} -o ${object}
       DEPENDS ${source}
       DEPFILE ${object}.d
-      WORKING_DIRECTORY ${PROJECT_BINARY_DIR}
+      # ccache writes relative paths into the DEPFILE, and CMake resolves those against this directory.
+      WORKING_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
       COMMENT "Compiling ${file_name} to WebAssembly for ${name}")
     list(APPEND objects ${object})
   endforeach()
