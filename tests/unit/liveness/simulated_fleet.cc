@@ -122,7 +122,7 @@ void SimulatedFleet::run_daemon(DaemonId id) {
   Process& process = *processes_[id];
   const feed::TimePoint time = get_clock_time();
   if ((now + process.phase) % feed::DaemonNotices::kRepeatInterval == 0s) process.notices.repeat_notices(records, time);
-  if (daemon.is_hung || (now + process.phase) % heartbeat_interval != 0s) return;
+  if (daemon.is_hung || daemon.is_stalled || (now + process.phase) % heartbeat_interval != 0s) return;
   for (const auto& [peer_id, send_time] : std::exchange(process.unanswered_heartbeats, {}))
     finish_heartbeat(id, peer_id, send_time, false);
   std::vector<DaemonId> probed_ids;

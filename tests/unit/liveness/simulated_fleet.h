@@ -35,6 +35,7 @@ class SimulatedFleet {
     std::set<DaemonId> peer_ids;
     bool probes_witnesses = true;  // Otherwise it reports as a program that was written for release 0.5.
     bool is_hung = false;          // It neither sends nor answers heartbeats, but its library runs.
+    bool is_stalled = false;       // It sends no heartbeats, as on an overloaded host, but answers them.
     bool reaches_service = true;
     bool loses_all_reports = false;
     ServiceTime notice_delay{};
