@@ -38,6 +38,7 @@ struct MapSource::Origin : std::enable_shared_from_this<Origin> {
   mutable std::atomic<uint64_t> admitted_epoch = 0;
   std::optional<ClusterMap> minimum_map;  // Absent if the reader had reached it at the start.
   std::optional<ClusterMap> final_map;
+  TimePoint final_confirmation_time = TimePoint::min();  // Holds for `final_map`.
   os::BootClock::duration clock_offset{};
 };
 
@@ -113,7 +114,7 @@ TimePoint MapSource::get_confirmation_time() const {
     const Origin& origin = *slot.origin;
     if (!origin.reader) return TimePoint::min();
     const TimePoint time = origin.get_confirmation_time();
-    return origin.try_admit_epoch(origin.reader->get_epoch()) ? time : TimePoint::min();
+    return origin.try_admit_epoch(origin.reader->get_epoch()) ? time : origin.final_confirmation_time;
   });
   return std::max(reader_time, confirmation_time_.load());
 }
@@ -122,7 +123,7 @@ ClusterMap MapSource::close_origin() {
   origins_.reserve(origins_.size() + 1);  // An origin cannot be closed twice, so replace_origin() must not throw.
   Origin& origin = *origins_.back();
   if (!origin.reader) return *origin.minimum_map;
-  confirmation_time_ = get_confirmation_time();
+  origin.final_confirmation_time = origin.get_confirmation_time();
   while (true) {
     uint64_t admitted_epoch = (origin.final_map = get_map())->get_epoch();
     // A reader that is behind `minimum_map` has admitted a lower epoch.
@@ -146,6 +147,7 @@ void MapSource::replace_origin(std::shared_ptr<Origin> origin) {
 void MapSource::publish_map(const ClusterMap& map) {
   auto origin = std::make_shared<Origin>();
   const ClusterMap newest_map = close_origin();
+  confirmation_time_ = std::max(confirmation_time_.load(), origins_.back()->final_confirmation_time);
   origin->minimum_map = newest_map.get_epoch() > map.get_epoch() ? newest_map : map;
   replace_origin(std::move(origin));
 }

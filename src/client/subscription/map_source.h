@@ -34,8 +34,8 @@ class MapSource {
   // Detaches the reader, and makes `map` the newest map unless that has a later epoch.
   void publish_map(const ClusterMap& map);
   // From now on get_map() follows the writer of `reader`, without any further call. While that writer is behind,
-  // get_map() keeps returning the previous map. Replaces an earlier reader. `clock_offset` is this process's clock
-  // minus the writer's.
+  // get_map() keeps returning the previous map. Replaces an earlier reader and its confirmation time, so that the
+  // writer can still retract a confirmation. `clock_offset` is this process's clock minus the writer's.
   void attach_reader(StoreReader reader, os::BootClock::duration clock_offset = {});
   // Keeps the newest map and confirmation time, and stops following the writer.
   void detach_reader();

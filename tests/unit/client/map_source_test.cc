@@ -92,6 +92,19 @@ TEST(MapSourceTest, TranslatesAndKeepsTheConfirmationTime) {
   EXPECT_EQ(source.get_confirmation_time(), time + 2s);
 }
 
+// A subscriber attaches again for each generation, and whenever a ping has improved its clock offset.
+TEST(MapSourceTest, KeepsNoConfirmationOfAReplacedReader) {
+  SharedEpochSource agent;
+  const os::BootClock::time_point time(100s);
+  agent.writer.set_confirmation_time(time);
+  MapSource source;
+  source.attach_reader(open_reader(agent.writer), -60ms);
+  source.attach_reader(open_reader(agent.writer), -1ms);
+  EXPECT_EQ(source.get_confirmation_time(), time - 1ms);
+  agent.writer.set_confirmation_time(os::BootClock::time_point::min());
+  EXPECT_EQ(source.get_confirmation_time(), os::BootClock::time_point::min());
+}
+
 TEST(MapSourceTest, ForkedChildFollowsTheWriter) {
   SharedEpochSource agent;
   MapSource source;
