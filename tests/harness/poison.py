@@ -4,6 +4,7 @@ import collections
 import contextlib
 import os
 import random
+import subprocess
 import uuid
 from collections.abc import Sequence
 from pathlib import Path
@@ -40,6 +41,12 @@ def make_poison(kind: str, stage: str, **injection: str) -> dict[str, Any]:
 def make_unique_poison(kind: str, stage: str) -> dict[str, Any]:
     """The leader charges the repetitions of a body that has caused a costly fault to a separate flow."""
     return make_poison(kind, stage) | {"instance_id": uuid.uuid4().hex}
+
+
+def list_helper_ids(process: subprocess.Popen[bytes]) -> list[int]:
+    """Returns the process ids of the trial helpers of a subscriber."""
+    files = Path(f"/proc/{process.pid}/task").glob("*/children")
+    return [int(process_id) for file in files for process_id in file.read_text().split()]
 
 
 def signal_apply_workers(members: Sequence[Member], signal_number: int) -> None:

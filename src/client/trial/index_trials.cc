@@ -46,13 +46,19 @@ TrialResult IndexTrials::run_in_helper(const ClusterMap& previous, const Verifie
   std::unique_ptr<TrialProcess> process = std::move(process_);
   const bool holds_previous = process && !process->poll_result();
   if (!holds_previous) process = std::make_unique<TrialProcess>(program_descriptor_);
-  if (process->is_running()) {
-    TrialRequestBuilder builder;
-    builder.add_first_epoch(previous, epoch, holds_previous);
-    process->send_request(builder.take_request());
-  }
-  const TrialResult result = process->wait_for_result(kTimeout);
-  if (result == TrialResult::kPassed) process_ = std::move(process);
+  if (!process->is_running()) return process->wait_for_result(kTimeout);
+  TrialResult result = TrialResult::kPassed;
+  const auto run_request = [&](const pb::TrialRequest& request) {
+    process->send_request(request);
+    result = process->wait_for_result(kTimeout);
+    return result == TrialResult::kPassed;
+  };
+  if (!updates_indexes(previous, epoch)) visit_instance_fence_requests(epoch.state.records, run_request);
+  if (result != TrialResult::kPassed) return result;
+  TrialRequestBuilder builder;
+  builder.omit_instance_fences();
+  builder.add_first_epoch(previous, epoch, holds_previous);
+  if (run_request(builder.take_request())) process_ = std::move(process);
   return result;
 }
 

@@ -11,6 +11,7 @@ import pytest
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Host, create_key_file
 from harness.floods import make_batch
+from harness.poison import list_helper_ids
 
 MIB = 1 << 20
 LIMIT_COMMAND = ["prlimit", f"--data={512 * MIB}"]
@@ -88,6 +89,8 @@ def test_readers_copy_no_map_when_their_agent_dies(cluster):
         for reader, initial_size in zip(readers, initial_sizes):
             reader.wait_for_epoch(epoch)
             assert read_status_bytes(reader.process.pid, "RssAnon") < initial_size + 16 * MIB
+            (helper_id,) = list_helper_ids(reader.process)
+            assert read_status_bytes(helper_id, "RssAnon") < 16 * MIB
         host.agent.start()
         for reader in readers:
             reader.wait_until_attached()

@@ -14,6 +14,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
+from harness.poison import list_helper_ids
 from harness.pools import create_pool, delete_pool, get_pool_id
 from harness.subscribers import create_daemon
 
@@ -45,11 +46,6 @@ def fetch_result(reader, method, **arguments):
 
 def count_page_faults_of_children(reader):
     return int(Path(f"/proc/{reader.process.pid}/stat").read_text().split()[10])
-
-
-def list_helper_ids(process):
-    files = Path(f"/proc/{process.pid}/task").glob("*/children")
-    return [int(process_id) for file in files for process_id in file.read_text().split()]
 
 
 def expect_crash(start_reader):
