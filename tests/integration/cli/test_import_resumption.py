@@ -13,6 +13,7 @@ from clustermapctl import bulk_import
 from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
 
 # Fails without `force`.
@@ -241,6 +242,22 @@ def run_import_with_interruption(ctl, monkeypatch, command, batch_count, is_last
         patch.setenv("CLUSTERMAP_CONFIG", ctl.environment["CLUSTERMAP_CONFIG"])
         patch.setattr(Client, "send_write", send_or_interrupt)
         return bulk_import.import_file(parse_command_line(command.split()))
+
+
+@mark_known_issue("the other file counts as a correction, and closes the checkpoint of the interrupted import")
+def test_interrupted_import_resumes_after_a_file_that_has_all_its_applied_batches(ctl, tmp_path, prefix, monkeypatch):
+    commands = make_attributes(prefix, 4)
+    command = f"import {write_commands(tmp_path, commands)} --batch-size 2"
+    run_import_with_interruption(ctl, monkeypatch, command, 1)
+    other_commands = [*commands[:2], *make_attributes(f"{prefix}-other", 1)]
+    ctl.run_command(f"import {write_commands(tmp_path, other_commands)}")
+    assert ctl.get_json(command)["resumed_count"] == 0
+    overwrite_attributes(ctl, prefix, 2)
+    write_commands(tmp_path, commands)
+    resumed_count = ctl.get_json(command)["resumed_count"]
+    check_promise(list_values(ctl, prefix) == ["later"] * 2 + ["imported"] * 2, "the rerun overwrote a later change")
+    assert resumed_count == 2
+    assert ctl.get_json(command)["resumed_count"] == 0
 
 
 @pytest.mark.parametrize("common_index", [0, 1])
