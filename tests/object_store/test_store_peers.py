@@ -11,6 +11,7 @@ import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import create_key_file
+from harness.known_issues import is_reached_within
 from object_store.store import SETTINGS, Client, Store
 from object_store.peering_support import NAME, create_epoch, move_pg, start_daemons, stop_daemons
 
@@ -187,6 +188,9 @@ def test_disk_snapshot_loses_no_write_while_the_other_copy_is_down_and_out(start
     store.wait_for_blocked_pg("it needs a second of the daemons [0,2]")
     if command_type == "daemon.remove":
         store.apply_command("daemon.restore_disk", id=2)
+    else:
+        # One blocked attempt does not show that the next one waits too.
+        assert not is_reached_within(lambda: bool(store.list_results(type="get", name=NAME)), 60)
     start_daemons(store, 2)
     assert store.client.read_object(NAME) == value
 

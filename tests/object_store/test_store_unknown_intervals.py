@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness import wait_until
+from harness.known_issues import is_reached_within
 from object_store.restores import restore_map, resume_io, save_backup
 from object_store.store import POOL_NAME, SETTINGS, Daemon, Store
 from object_store.peering_support import NAME, create_epoch, move_pg, start_daemons, stop_daemons
@@ -193,6 +194,8 @@ def test_pg_waits_for_a_daemon_that_served_alone_while_all_others_were_cut_off_f
         store.start_daemons(other_daemons)
         resume_io(store)
         store.wait_for_blocked_pg("it needs all but 0 of the daemons [2]")
+        # A logged attempt that lacked daemon 2 does not show that the next one waits too.
+        assert not is_reached_within(lambda: bool(store.list_results(type="get", name=NAME)), 60)
         start_daemons(store, 2)
         assert store.client.read_object(NAME) == value
 
