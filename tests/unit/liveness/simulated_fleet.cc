@@ -52,11 +52,12 @@ SimulatedFleet::SimulatedFleet(const FleetShape& shape, uint64_t seed)
                })) {
   records.put_record(kGenerationKeys[0], "1 0");
   for (uint32_t site = 0; site < shape.site_count; ++site) site_names_.push_back("site" + std::to_string(site));
-  daemons.resize(size_t{shape.site_count} * shape.racks_per_site * shape.hosts_per_rack * shape.daemons_per_host);
+  const size_t rack_count = size_t{shape.site_count} * shape.racks_per_site;
+  daemons.resize((rack_count * shape.hosts_per_rack + shape.extra_host_count) * shape.daemons_per_host);
   for (DaemonId id = 0; id < daemons.size(); ++id) {
     Daemon& daemon = daemons[id];
     daemon.host = id / shape.daemons_per_host;
-    daemon.rack = daemon.host / shape.hosts_per_rack;
+    daemon.rack = (daemon.host - std::min(daemon.host, shape.extra_host_count)) / shape.hosts_per_rack;
     daemon.site = daemon.rack / shape.racks_per_site;
     daemon.record.id = id;
     daemon.record.host = "host" + std::to_string(daemon.host);

@@ -18,6 +18,7 @@ struct FleetShape {
   uint32_t racks_per_site = 3;
   uint32_t hosts_per_rack = 2;
   uint32_t daemons_per_host = 1;
+  uint32_t extra_host_count = 0;  // Further hosts of the first rack.
 };
 
 // Runs the library's DaemonNotices and HeartbeatLog for each daemon, and the controller's LivenessTracker and
