@@ -32,6 +32,26 @@ fact tells which, so the import asks. Release 0.5 went on if a dry run of the co
   module therefore lets an operator continue the import of a lower role only by its id.
 - A resumed import no longer recreates a removed daemon that has no key. That repeated an applied line.
 
+## A run completes only its own file
+
+The first version stored one file digest, which each batch replaced. File A was interrupted; file B, with the same name and the
+same applied lines, counted as its correction and closed the checkpoint; the rerun of A was a new import and overwrote later
+changes. A model reviewing the replaced tests found it: 0.5 passed that test. The broken rule is that an import is identified,
+with its applied prefix, until it ends. The wrong guess was that a correction always replaces its original.
+
+| Option | Why not |
+| --- | --- |
+| Ask whenever the file's digest differs | It refuses the usual case, the correction of the failed line |
+| B copies the checkpoint and leaves A's open | Every correction leaves an open import that later files conflict with. The copy takes a request for each 1,000 commands, and A would repeat what B has applied since |
+| Resume any closed checkpoint by its prefix | A completed file could never be applied again, and its repetition would silently do nothing |
+| **The checkpoint lists its incomplete files** | Chosen. It is written with the batch, and needs no further request or field |
+
+The field's 255 characters hold 31 digests, so the 32nd incomplete version of a file displaces the second. An edit of A after B
+has closed the checkpoint is a new import: no stored fact distinguishes it from the next version of the completed B.
+
+The module of 0.5 stores one text for each name. A resumed run ends with the text of the lines that it skipped, so the rerun of A
+asks instead of repeating them. The next import under that name replaces the text.
+
 ## What the dry run cannot do
 
 The service previews one request. Merging the batches covers files of up to 1,000 commands exactly, apart from guards that judge a

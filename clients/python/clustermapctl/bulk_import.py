@@ -143,6 +143,6 @@ def _apply_batches(
 
 def close_import(invocation: Invocation) -> Any:
     item = read_checkpoint(invocation.client, format_import_id(invocation.options.id))
-    step = {"id": item["id"], "if_version": item["version"], "closed": True, "takes_over": True}
+    step = {"id": item["id"], "if_version": item["version"], "closed": True, "file_digest": "", "takes_over": True}
     command: Any = {"type": "batch", "commands": [], "import": step}
     return invocation.client.submit_command(command)

@@ -17,6 +17,10 @@ MAX_BATCH_TEXT_LENGTH = 256 << 10
 _MAX_SOURCE_LENGTH = 200
 
 
+def _compute_short_digest(text: str) -> str:
+    return base64.urlsafe_b64encode(hashlib.sha256(text.encode()).digest()).decode()[:DIGEST_LENGTH]
+
+
 def _compute_command_digest(command: Any) -> str:
     """Neither the order of the fields, nor `force`, nor the spelling of a number makes it another command."""
     fields = {
@@ -24,8 +28,7 @@ def _compute_command_digest(command: Any) -> str:
         for name, value in command.items()
         if name != "force"
     }
-    text = json.dumps(fields, sort_keys=True)
-    return base64.urlsafe_b64encode(hashlib.sha256(text.encode()).digest()).decode()[:DIGEST_LENGTH]
+    return _compute_short_digest(json.dumps(fields, sort_keys=True))
 
 
 def combine_digests(digests: Iterable[str]) -> str:
@@ -55,7 +58,7 @@ class ImportFile:
         self.source = json.dumps(os.path.basename(path))[1:-1][:_MAX_SOURCE_LENGTH]
         self.entries = entries
         self.digests = list(map(_compute_command_digest, flatten_commands(entry.command for entry in entries)))
-        self.file_digest = combine_digests(self.digests)
+        self.file_digest = _compute_short_digest("".join(self.digests))
 
     def split_batches(
         self, applied_digests: list[str], batch_size: int, is_in_map: Callable[[Any], bool]

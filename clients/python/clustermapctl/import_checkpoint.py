@@ -2,6 +2,9 @@
 
 Each batch advances it by compare-and-swap. A run that lacks the progress of another, or a delayed request of an earlier
 run, is therefore rejected at apply.
+
+Its `file_digest` concatenates the digests of the incomplete files: those that have applied a batch under it, and have
+not reached their end. A run removes only the digest of its own file, so the others resume even a closed checkpoint.
 """
 
 import hashlib
@@ -16,6 +19,8 @@ from clustermapctl.operation import UsageError
 
 _PATH = "/v1/checkpoints"
 _LINEARIZABLE = {"consistency": "linearizable"}
+# The service limits `file_digest` to 255 characters.
+_MAX_INCOMPLETE_FILE_COUNT = 255 // DIGEST_LENGTH
 
 
 class CheckpointChangedError(Exception):
@@ -31,6 +36,7 @@ class Checkpoint:
         self._is_named = is_named
         self._version = item["version"] if item else 0
         self._is_closed = bool(item and item["closed"])
+        self._incomplete_file_digests = _split_digests(item["file_digest"]) if item else []
         self.id = import_id
         self.first_log_index: int = item["first_version"] if item else 0
         self.applied_digests = _list_applied_digests(file, item) if item else []
@@ -39,15 +45,23 @@ class Checkpoint:
     def submit_batch(self, batch: Batch, is_forced: bool) -> Any:
         digests = "".join(batch.digests)
         self._prefix_hash.update(digests.encode())
-        step = {"source": self._file.source, "file_digest": self._file.file_digest, "command_digests": digests}
+        file_digests = self._incomplete_file_digests
+        if self._file.file_digest not in file_digests:
+            file_digests.append(self._file.file_digest)
+        if len(file_digests) > _MAX_INCOMPLETE_FILE_COUNT:
+            # Index 0 is the original file, which is more likely to be run again than its oldest correction.
+            del file_digests[1]
+        step = {"source": self._file.source, "file_digest": "".join(file_digests), "command_digests": digests}
         self._is_closed = False
         step["prefix_digest"] = self._prefix_hash.hexdigest()
         return self._submit_step(build_command(batch.entries, is_forced), step)
 
     def close(self) -> None:
         """It is a command of its own, so that a rerun still resumes if the last batch's response is lost."""
-        if not self._is_closed:
-            self._submit_step({"type": "batch", "commands": []}, {"closed": True})
+        other_digests = [digest for digest in self._incomplete_file_digests if digest != self._file.file_digest]
+        if not self._is_closed or other_digests != self._incomplete_file_digests:
+            step = {"closed": True, "file_digest": "".join(other_digests)}
+            self._submit_step({"type": "batch", "commands": []}, step)
 
     def reload(self) -> "Checkpoint":
         """Call it after CheckpointChangedError."""
@@ -93,6 +107,10 @@ def _split_digests(text: str) -> list[str]:
     return [text[offset:offset + DIGEST_LENGTH] for offset in range(0, len(text), DIGEST_LENGTH)]
 
 
+def _is_incomplete_file(file: ImportFile, item: Any) -> bool:
+    return file.file_digest in _split_digests(item["file_digest"])
+
+
 def _list_applied_digests(file: ImportFile, item: Any) -> list[str]:
     if _is_prefix(file, item):
         return file.digests[:item["applied_count"]]
@@ -106,22 +124,24 @@ def _list_applied_digests(file: ImportFile, item: Any) -> list[str]:
 
 
 def find_checkpoint(client: Client, file: ImportFile, items: list[Any]) -> Checkpoint:
-    """Returns the open import that `file` resumes, or a new one. `items` are all checkpoints.
+    """Returns the import that `file` resumes, or a new one. `items` are all checkpoints.
 
     Raises UsageError if `file` has a command of an open import that it does not resume.
     """
-    open_items = [read_checkpoint(client, item["id"]) for item in items if not item["closed"]]
+    candidate_items = [
+        read_checkpoint(client, item["id"]) for item in items if not item["closed"] or _is_incomplete_file(file, item)
+    ]
     resumable_items = [
         item
-        for item in open_items
-        if item["file_digest"] == file.file_digest or (item["source"] == file.source and _is_prefix(file, item))
+        for item in candidate_items
+        if _is_incomplete_file(file, item) or (item["source"] == file.source and _is_prefix(file, item))
     ]
     if resumable_items:
-        item = max(resumable_items, key=lambda item: (item["file_digest"] == file.file_digest, item["applied_count"]))
+        item = max(resumable_items, key=lambda item: (_is_incomplete_file(file, item), item["applied_count"]))
         return Checkpoint(client, file, item["id"], item, is_named=False)
     # An edited file must skip the common commands, an unrelated one must apply them, and only the operator knows which.
     digests = set(file.digests)
-    for item in open_items:
+    for item in candidate_items:
         common_count = len(digests.intersection(_split_digests(item["command_digests"])))
         is_list_partial = len(item["command_digests"]) < item["applied_count"] * DIGEST_LENGTH
         if common_count or (is_list_partial and item["source"] == file.source):

@@ -37,13 +37,16 @@ class LegacyCheckpoint:
         # The file may be an edited one, or the repetition of one whose last response was lost.
         self.is_ambiguous = bool(self._text) and is_prefix == is_complete
         applied_entries = file.entries[:count] if is_prefix and not is_complete else []
+        self._resumed_count = len(applied_entries)
         self.applied_digests = file.digests[:len(list(flatten_commands(entry.command for entry in applied_entries)))]
 
     def submit_batch(self, batch: Batch, is_forced: bool) -> Any:
         if not batch.entries:
             return {"epoch": self._client.get_status()["epoch"]}
         is_last = batch.end_index == len(self._file.entries) and not self._request_id
-        fields = {"checkpoint": self._format_text(batch.end_index) + _COMPLETION_SUFFIX * is_last}
+        # Another file may have applied the resumed entries. With their text, its rerun is ambiguous instead of new.
+        count = self._resumed_count if is_last and self._resumed_count else batch.end_index
+        fields = {"checkpoint": self._format_text(count) + _COMPLETION_SUFFIX * is_last}
         fields |= {"if_checkpoint": self._text} if self._text else {}
         try:
             result = self._client.submit_command(build_command(batch.entries, is_forced) | fields)

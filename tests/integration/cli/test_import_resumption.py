@@ -13,7 +13,6 @@ from clustermapctl import bulk_import
 from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
 
 # Fails without `force`.
@@ -244,7 +243,6 @@ def run_import_with_interruption(ctl, monkeypatch, command, batch_count, is_last
         return bulk_import.import_file(parse_command_line(command.split()))
 
 
-@mark_known_issue("the other file counts as a correction, and closes the checkpoint of the interrupted import")
 def test_interrupted_import_resumes_after_a_file_that_has_all_its_applied_batches(ctl, tmp_path, prefix, monkeypatch):
     commands = make_attributes(prefix, 4)
     command = f"import {write_commands(tmp_path, commands)} --batch-size 2"
@@ -254,10 +252,48 @@ def test_interrupted_import_resumes_after_a_file_that_has_all_its_applied_batche
     assert ctl.get_json(command)["resumed_count"] == 0
     overwrite_attributes(ctl, prefix, 2)
     write_commands(tmp_path, commands)
-    resumed_count = ctl.get_json(command)["resumed_count"]
-    check_promise(list_values(ctl, prefix) == ["later"] * 2 + ["imported"] * 2, "the rerun overwrote a later change")
-    assert resumed_count == 2
+    assert ctl.get_json(command)["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"] * 2
     assert ctl.get_json(command)["resumed_count"] == 0
+
+
+def test_each_incomplete_file_skips_what_any_file_of_its_import_has_applied(ctl, tmp_path, prefix):
+    commands = make_attributes(prefix, 3)
+    for count in (1, 2):
+        ctl.run_command(f"import {write_commands(tmp_path, [*commands[:count], UNSAFE_COMMAND])} --batch-size 1", 4)
+    ctl.run_command(f"import {write_commands(tmp_path, commands)}")
+    overwrite_attributes(ctl, prefix, 3)
+    for count in (2, 1):
+        path = write_commands(tmp_path, [*commands[:count], UNSAFE_COMMAND])
+        assert ctl.get_json(f"import {path} --force")["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 3
+    ctl.run_command(f"blocklist remove {UNSAFE_COMMAND['address']}")
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_incomplete_file_resumes_until_it_is_completed_or_abandoned(ctl, tmp_path, prefix, monkeypatch, is_abandoned):
+    commands = make_attributes(prefix, 3)
+    command = f"import {write_commands(tmp_path, commands[:2])} --batch-size 1"
+    run_import_with_interruption(ctl, monkeypatch, command, 1)
+    import_id = ctl.get_json(f"import {write_commands(tmp_path, commands)}")["request_id"]
+    write_commands(tmp_path, commands[:2])
+    if is_abandoned:
+        ctl.run_command(f"checkpoint close {import_id}")
+    else:
+        assert ctl.get_json(command)["resumed_count"] == 2
+    assert ctl.get_json(command)["resumed_count"] == 0
+
+
+def test_original_file_resumes_after_more_corrections_than_the_checkpoint_lists(ctl, tmp_path, prefix, monkeypatch):
+    commands = make_attributes(prefix, 35)
+    command = f"import {tmp_path / 'commands.jsonl'} --batch-size 1"
+    for count in range(2, 35):
+        write_commands(tmp_path, commands[:count])
+        run_import_with_interruption(ctl, monkeypatch, command, 1)
+    ctl.run_command(f"import {write_commands(tmp_path, commands)}")
+    # The checkpoint listed the first file and the latest 30, which have 6 to 35 commands.
+    for count in (2, 6, 34):
+        assert ctl.get_json(f"import {write_commands(tmp_path, commands[:count])}")["resumed_count"] == count
 
 
 @pytest.mark.parametrize("common_index", [0, 1])
@@ -474,3 +510,18 @@ def test_import_that_release_0_5_has_begun_is_resumed(create_cluster, tmp_path, 
     assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
     ctl.run_command(f"import {write_commands(tmp_path, make_attributes(prefix, 3, 'next'))}")
     assert list_values(ctl, prefix) == ["next"] * 3
+
+
+@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+def test_release_0_5_repeats_no_line_that_another_file_has_skipped(create_cluster, tmp_path, prefix):
+    cluster = create_cluster(member_count=1, start=False)
+    cluster.members[0].program = f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd"
+    cluster.start()
+    ctl, commands = Clustermapctl(cluster), make_attributes(prefix, 3)
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands[:2], UNSAFE_COMMAND])} --batch-size 2", 4)
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 2
+    overwrite_attributes(ctl, prefix, 3)
+    for repeated_commands in ([*commands[:2], UNSAFE_COMMAND], commands):
+        path = write_commands(tmp_path, repeated_commands)
+        assert "--request-id" in ctl.run_command(f"import {path} --force", 2).stderr
+    assert list_values(ctl, prefix) == ["later"] * 3
