@@ -18,13 +18,17 @@ constexpr Duration kRetryDelay{10};
 // Sends `request` to the primary of the newest map until one answers.
 std::string send_request(const clustermap::Client& client, const std::string& pool_name, Json request) {
   if (is_value_too_large(request)) return "too_large";
+  const std::string name = request.at("name");
   for (const Duration deadline = get_boot_time() + kRequestTimeout; get_boot_time() < deadline;) {
     const ClusterMap map = client.get_map();
-    const clustermap::Location location = map.locate_object(pool_name, request.at("name").get<std::string>());
+    const clustermap::Location location = map.locate_object(pool_name, name);
     request.update({{"epoch", map.get_epoch()}, {"pool_id", location.pool_id}});
     try {
       if (!location.primary) throw std::runtime_error("the PG has no daemon that is up");
-      const Json response = call_daemon(map, *location.primary, request);
+      const Json response = call_daemon(client, map, *location.primary, request, [&] {
+        return get_boot_time() < deadline && !client.get_status().is_denied &&
+               client.get_map().locate_object(pool_name, name).primary == location.primary;
+      });
       if (response.contains("denied")) return "denied";
       if (response.contains("full")) return "full";
       if (response.contains("value")) return "ok " + response["value"].get<std::string>();

@@ -25,7 +25,8 @@ std::set<DaemonId> Peering::activate_pg() {
   const std::vector<DaemonId> acting_ids = list_ids(pg_.mapping.acting);
   query_copies(pg_.mapping.acting);
   for (const DaemonId id : acting_ids) {
-    if (!copies_.contains(id)) throw std::runtime_error("acting daemon " + std::to_string(id) + " does not answer");
+    if (!copies_.contains(id))
+      throw std::runtime_error("acting daemon " + std::to_string(id) + " does not answer: " + query_errors_[id]);
   }
   query_copies(pg_.mapping.up);
   // The latest comes first, so that an error names the daemons with the latest writes.
@@ -67,7 +68,8 @@ void Peering::query_copies(const std::vector<std::optional<DaemonId>>& daemons) 
   for (auto& [id, call] : calls) {
     try {
       copies_.emplace(id, call.get());
-    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): check_interval() decides if it matters.
+    } catch (const std::runtime_error& error) {
+      query_errors_[id] = error.what();  // check_interval() decides if it matters.
     }
   }
 }

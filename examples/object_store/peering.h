@@ -47,6 +47,7 @@ class Peering {
   const Epoch last_epoch_;
   std::function<void(std::vector<DaemonId>)> on_peered_;
   std::set<DaemonId> queried_ids_;
+  std::map<DaemonId, std::string> query_errors_;
   std::map<DaemonId, CopyInfo> copies_;  // Of the daemons that have answered.
 };
 

@@ -30,6 +30,9 @@ class PgConnection {
 
   Ballot take_ballot() { return {map.get_epoch(), ++message_count_}; }
 
+  // Calls then fail at their next timeout.
+  void end_interval() { has_interval_ended_ = true; }
+
   // Throws if the daemon does not answer or refuses.
   Json call_copy(DaemonId daemon_id, Json request) {
     request.update({{"sender_id", *mapping.primary},
@@ -40,7 +43,10 @@ class PgConnection {
     if (daemon_id == mapping.primary) return local_copies_.handle_request(request);
     // A later process of an acting daemon belongs to a later interval, and may have another disk.
     const bool is_acting = std::ranges::count(mapping.acting, std::optional(daemon_id)) > 0;
-    return call_daemon(is_acting ? map : client.get_map(), daemon_id, request);
+    // A late lease is useless, and peering may succeed without the answer of a daemon that is not acting.
+    const bool is_required = request.at("type") != "lease" && (is_acting || request.at("type") != "query");
+    return call_daemon(client, is_acting ? map : client.get_map(), daemon_id, std::move(request),
+                       [&] { return is_required && !has_interval_ended_; });
   }
 
   std::future<Json> start_call(DaemonId daemon_id, Json request) {
@@ -74,6 +80,7 @@ class PgConnection {
  private:
   LocalCopies& local_copies_;
   std::atomic<uint64_t> message_count_ = 0;
+  std::atomic<bool> has_interval_ended_ = false;
 };
 
 }  // namespace object_store

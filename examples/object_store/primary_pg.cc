@@ -17,6 +17,11 @@ constexpr size_t kBackfillBatchSize = 64;
 
 void PrimaryPg::start() { std::thread(&PrimaryPg::run_interval, shared_from_this()).detach(); }
 
+void PrimaryPg::stop() {
+  set_state(State::kStopped);
+  pg_.end_interval();
+}
+
 void PrimaryPg::run_interval() {
   std::set<DaemonId> stray_ids;
   const auto record_copies = [this](std::vector<DaemonId> ids) {

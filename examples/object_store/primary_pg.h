@@ -18,7 +18,7 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
 
   // Its threads keep this object alive until they notice stop().
   void start();
-  void stop() { set_state(State::kStopped); }
+  void stop();
   // From now on it asks the acting daemons for each request, so that its successor waits for no lease.
   void release_lease();
   // The interval lasts at least through `epoch`.

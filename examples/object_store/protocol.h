@@ -18,11 +18,13 @@ using clustermap::Epoch;
 using clustermap::PgId;
 
 inline constexpr Duration kCallTimeout{1000};
+// Of a call whose answer is still required. The retry then uses a new connection, in case only the old one has failed.
+inline constexpr Duration kMaxCallDuration{30'000};
 // Short, so that the sender of a request to a lagging daemon soon looks at its map again.
 inline constexpr Duration kEpochTimeout{200};
 // A primary serves for this long after every acting daemon has granted it a lease. A barrier permits up to 3 s.
 inline constexpr Duration kLeaseDuration{2000};
-// Of a value as JSON. A message with one such object must fit the network's limit and kCallTimeout.
+// Of a value as JSON. A message with one such object must fit the network's limit.
 inline constexpr size_t kMaxValueBytes = 16 << 20;
 // The values in the response to one "read", unless it has only one object.
 inline constexpr size_t kMaxBatchBytes = 1 << 20;
@@ -109,11 +111,19 @@ inline bool is_value_too_large(const Json& request) {
 }
 
 // Calls the process that `map` shows as up with this id. Throws std::runtime_error.
-inline Json call_daemon(const ClusterMap& map, DaemonId id, Json request, Duration timeout = kCallTimeout) {
+// The call outlasts kCallTimeout while `is_required` returns true and the newest map of `client` shows that process as
+// up. A retry would add the same work to a receiver that is merely slow, so that no attempt might ever finish in time.
+inline Json call_daemon(const clustermap::Client& client, const ClusterMap& map, DaemonId id, Json request,
+                        const std::function<bool()>& is_required) {
   const auto daemon = map.find_daemon_details(id);
   if (!daemon || !daemon->is_up) throw std::runtime_error("daemon " + std::to_string(id) + " is down");
   request["receiver_instance_id"] = daemon->instance_id;
-  return call_address(daemon->addresses.at(0), request, timeout);
+  const Duration deadline = get_boot_time() + kMaxCallDuration;
+  return call_address(daemon->addresses.at(0), request, kCallTimeout, [&] {
+    const auto newest_daemon = client.get_map().find_daemon_details(id);
+    return get_boot_time() < deadline && newest_daemon && newest_daemon->is_up &&
+           newest_daemon->instance_id == daemon->instance_id && is_required();
+  });
 }
 
 }  // namespace object_store
