@@ -8,6 +8,7 @@ import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from object_store.store import POOL_NAME, SETTINGS, Store
 
 NAME = "object0"
@@ -56,6 +57,42 @@ def test_pg_waits_for_the_retired_disk_with_its_last_write(store, verb, is_lost)
         daemon.directory, daemon.key_file = directory, None
         store.start_daemons([daemon])
     assert store.client.read_object(NAME) == (old_value if is_lost else value)
+
+
+DECLARATION_COVERS_RETURNED_DISK = mark_known_issue("lost_epoch covers every earlier disk of a daemon id")
+
+
+@pytest.mark.parametrize(
+    "command_type",
+    [
+        None,
+        pytest.param("daemon.release_disk", marks=DECLARATION_COVERS_RETURNED_DISK),
+        pytest.param("daemon.mark_lost", marks=DECLARATION_COVERS_RETURNED_DISK),
+    ],
+)
+def test_pg_waits_for_a_returned_disk_after_the_loss_of_the_disk_that_it_displaced(store, command_type):
+    daemon, directory = store.daemons[2], store.daemons[2].directory
+    stop_daemon(store, 0)
+    value = store.client.write_object(NAME)
+    stop_daemon(store, 2)
+    stop_daemon(store, 4)
+    store.apply_command("daemon.mark_lost", id=4, force=True)
+    daemon.replace_disk()
+    store.start_daemons([daemon])
+    stop_daemon(store, 2)
+    store.apply_command("daemon.restore_disk", id=2)
+    daemon.directory, daemon.key_file = directory, None
+    # The daemon is up, so daemon.mark_lost names only the tombstone. It restarts before it has peered.
+    store.start_daemons([daemon])
+    daemon.kill()
+    if command_type:
+        store.apply_command(command_type, id=2, force=True)
+    store.apply_command("daemon.mark_down", id=2, force=True)
+    store.apply_command("daemon.mark_out", id=4, force=True)
+    store.start_daemons([store.daemons[0]])
+    is_served = is_reached_within(lambda: store.list_results(type="get", name=NAME) != [], timeout_s=8)
+    store.start_daemons([daemon])
+    check_promise(store.client.read_object(NAME) == value and not is_served, "the PG waits for the returned disk")
 
 
 def test_disk_is_released_once_its_pg_has_peered_without_it(store):
