@@ -8,7 +8,7 @@ constexpr Duration kProbeInterval{500};
 constexpr int kMaxFailureCount = 3;
 // A peer that gets no epochs blocks its PGs, although it answers.
 constexpr Duration kMaxLag{3000};
-// From this lag on, a heartbeat counts as unanswered, so that the report at kMaxLag has its proof.
+// From this lag on, a heartbeat counts against the peer, so that the report at kMaxLag has its proof.
 constexpr Duration kMaxAnsweredLag{1000};
 // From the sending of a heartbeat. The rest of the barrier's 3 s lets a declaration reach the peer.
 constexpr Duration kAnswerLifetime{2000};
@@ -108,7 +108,9 @@ Duration Heartbeats::send_heartbeat(const clustermap::DaemonDetails& peer, const
     throw std::runtime_error("the address belongs to another process");
   // A majority of witnesses that have since been replaced proves nothing.
   const bool has_later_witnesses = response.value("witness_sequence", uint64_t{0}) > client_.get_witness_sequence() + 1;
-  client_.finish_heartbeat(heartbeat, lag < kMaxAnsweredLag && !has_later_witnesses);
+  if (lag >= kMaxAnsweredLag || has_later_witnesses) client_.finish_heartbeat(heartbeat, false);
+  // The answer of a lagging witness still shows that this daemon is not isolated.
+  if (!has_later_witnesses) client_.finish_heartbeat(heartbeat, true);
   return lag;
 }
 
@@ -155,8 +157,10 @@ void Heartbeats::probe_peer(const std::stop_token& stop_token, DaemonId peer_id)
     const ClusterMap map = client_.get_map();
     declaration_sender.update_map(map);
     const auto peer = map.find_daemon_details(peer_id);
-    // A peer that is down in a stale map may have returned.
-    if (peer && (peer->is_up || client_.is_stale())) {
+    // A peer that is down in a stale map may have returned, and one that is down for its lag still answers as a
+    // witness.
+    if (peer &&
+        (peer->is_up || client_.is_stale() || std::ranges::count(client_.list_witness_daemons(), peer_id) > 0)) {
       if (std::exchange(up_from_epoch, peer->up_from_epoch) != peer->up_from_epoch) failure_count = 0;
       const clustermap::Heartbeat heartbeat = client_.start_heartbeat(peer_id);
       try {

@@ -90,7 +90,9 @@ bool HeartbeatLog::record_heartbeat(const RecordReader& records, DaemonId peer_i
   const fb::Daemon* peer = find_daemon(records, peer_id);
   if (peer == nullptr || set.get_count() == 0) return false;
   if (is_answered) {
-    unanswered_peers_.erase(peer_id);
+    // An answer refutes only the unanswered heartbeats that had ended before `send_time`.
+    const auto entry = unanswered_peers_.find(peer_id);
+    if (entry != unanswered_peers_.end() && entry->second.last_time <= send_time) unanswered_peers_.erase(entry);
   } else {
     UnansweredPeer& unanswered = unanswered_peers_[peer_id];
     if (unanswered.up_from_epoch != peer->up_from_epoch() || unanswered.last_time + kProofLifetime < now)

@@ -81,6 +81,18 @@ TEST_F(HeartbeatLogTest, ProofExpiresEndsWithAnAnswerAndConcernsOneBoot) {
   EXPECT_EQ(get_proof_mask(), 0);
 }
 
+TEST_F(HeartbeatLogTest, HeartbeatThatEndsUnansweredAndThenAnsweredCountsForTheProofAndForTheWitness) {
+  for (int round = 0; round < 4; ++round) {
+    const feed::TimePoint send_time = now += 500ms;
+    for (const bool is_answered : {false, true})
+      log.record_heartbeat(fleet.records, kPeerId, send_time, is_answered, now += 1ms);
+    EXPECT_TRUE(log.reaches_majority(fleet.records, now));
+  }
+  EXPECT_EQ(get_proof_mask(), 0b101);
+  send_heartbeat(kPeerId, true);
+  EXPECT_EQ(get_proof_mask(), 0);
+}
+
 TEST_F(HeartbeatLogTest, ListsThreeOtherDaemonsOfAWitnessUntilOneAnswers) {
   EXPECT_THAT(log.list_witness_daemons(fleet.records), testing::ElementsAre(1, 4, 8));
   send_heartbeat(4, false);
