@@ -78,6 +78,7 @@ class FailureReports::Evaluation {
     std::string_view rack;
     bool is_outranked = false;
     bool is_settled_minority = false;
+    bool is_stalled = false;  // Its mask lacks even its own witness, so it has stopped sending heartbeats.
     bool is_target = false;
     bool has_failed = false;
     // The reports against it, apart from those of daemons that are down or outranked.
@@ -104,6 +105,7 @@ class FailureReports::Evaluation {
     daemon.rack = to_view(daemon.record->rack());
     daemon.is_outranked = sides_.is_outranked(id);
     daemon.is_settled_minority = sides_.is_settled_minority(id);
+    daemon.is_stalled = sides_.has_empty_mask(id) && witnesses_.get_mask(*daemon.record) != 0;
     return daemon;
   }
 
@@ -233,10 +235,13 @@ class FailureReports::Evaluation {
   }
 
   // Where no side has a majority, nobody has a proof. The reports between daemons that no side outranks take its place.
+  // An outranked target cannot oppose them, and may only seem outranked while masks are in transit, so it is left to
+  // PartitionSides::is_cut_off(). A stalled reporter's library only repeats what was reported before the stall.
   static bool is_counted(const Accusation& accusation, const Daemon& target) {
     const Daemon& reporter = *accusation.reporter;
     if (reporter.has_failed || target.has_failed) return false;
-    return accusation.report->proof_mask != 0 || (reporter.is_settled_minority && target.is_settled_minority);
+    return accusation.report->proof_mask != 0 ||
+           (reporter.is_settled_minority && !reporter.is_stalled && target.is_settled_minority && !target.is_outranked);
   }
 
   ServiceTime get_counted_duration(const Report& report) const {

@@ -49,6 +49,11 @@ std::vector<DaemonId> PartitionSides::list_minority_ids() const {
   return ids;
 }
 
+bool PartitionSides::has_empty_mask(DaemonId id) const {
+  const auto entry = minority_daemons_.find(id);
+  return entry != minority_daemons_.end() && entry->second.changes.back().mask == 0;
+}
+
 bool PartitionSides::is_settled_minority(DaemonId id) const { return get_minority_duration(id) >= 2 * kMaskSettleTime; }
 
 bool PartitionSides::is_ranked_minority(DaemonId id) const { return get_minority_duration(id) >= kMaskLifetime; }

@@ -29,6 +29,7 @@ class PartitionSides {
   std::vector<DaemonId> list_minority_ids() const;
   bool has_majority_side() const { return side_times_.contains(kMajoritySide); }
   bool lacks_majority(DaemonId id) const { return minority_daemons_.contains(id); }
+  bool has_empty_mask(DaemonId id) const;
   // The daemon has lacked a majority for so long that the masks of all sides have settled.
   bool is_settled_minority(DaemonId id) const;
   // It has lacked one for so long that the settled masks of all sides have also arrived, so is_outranked() is final.
