@@ -7,6 +7,7 @@ replaces the text `correct`, which `file` must contain exactly once, by `faulty`
 
 import argparse
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -68,7 +69,7 @@ def build_faulty_program(bug: Bug, compilations: list[Compilation], output_direc
 
 
 def describe_failure(process: "subprocess.CompletedProcess[str]") -> str:
-    lines = [line for line in process.stdout.splitlines() if "fail" in line.lower() or "violat" in line]
+    lines = [line for line in process.stdout.splitlines() if re.search("failed:|FAILED|violated", line)]
     return lines[0][:160] if lines else f"exit status {process.returncode}"
 
 
