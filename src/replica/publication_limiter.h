@@ -32,8 +32,6 @@ class PublicationLimiter {
   void advance_time(paxos::Duration now);
   bool can_admit(const TokenBucket& flow_bucket, uint64_t published_bytes, paxos::Duration arrival_time) const;
   void charge_command(TokenBucket& flow_bucket, uint64_t published_bytes);
-
-  uint32_t get_delay_ms() const { return delay_ms_; }
   // Bytes per second beyond the guaranteed rate.
   double get_rate() const { return std::min(rate_, rack_rate_); }
 

@@ -47,10 +47,6 @@ class EpochIndexer {
   // In kFailed: `index_failed`, or `io_error` for a lack of memory.
   const Error& get_error() const { return error_; }
   const ClusterMap& get_map() const { return map_; }
-  // Those of the session's epoch.
-  const RecordSet& get_newest_records() const {
-    return (newest_epoch_ ? newest_epoch_->state : map_.get_state().contents).records;
-  }
   // The latest epochs that this object has indexed without a gap.
   EpochRange get_indexed_epochs() const { return indexed_epochs_; }
   // That of get_map(). It has no delta if epochs were skipped.

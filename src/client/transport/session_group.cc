@@ -83,14 +83,9 @@ SessionGroup::State::State(const ClientConfig& config, SectionMask requested_sec
               options.verifier ? std::move(options.verifier) : std::make_unique<feed::EpochVerifier>(),
               std::mt19937_64(std::random_device()())},
       epoll_descriptor(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      expensive_epoll_descriptor(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      interrupt_descriptor(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
+      expensive_epoll_descriptor(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
   watch_descriptor(expensive_epoll_descriptor.get(), [this] { handle_expensive_events(*this); });
   watch_descriptor(connector.get_descriptor(), [this] { connector.process_events(); });
-  watch_descriptor(interrupt_descriptor.get(), [this] {
-    eventfd_t count = 0;
-    eventfd_read(interrupt_descriptor.get(), &count);
-  });
 }
 
 void SessionGroup::State::watch_descriptor(int descriptor, std::function<void()> handler) {
@@ -131,8 +126,6 @@ size_t SessionGroup::process_events(milliseconds max_wait) {
   state.arm_timer_descriptor();
   return event_count;
 }
-
-void SessionGroup::interrupt_wait() { eventfd_write(state_->interrupt_descriptor.get(), 1); }
 
 int SessionGroup::get_descriptor() const {
   State& state = *state_;

@@ -21,7 +21,7 @@ struct SessionGroupOptions {
 };
 
 // What the sessions of one thread share: an epoll instance, timers, name lookups, the TLS context and the relay
-// addresses. It must outlive its sessions. Only interrupt_wait() is thread-safe.
+// addresses. It must outlive its sessions. Not thread-safe.
 class SessionGroup {
  public:
   struct State;
@@ -35,8 +35,6 @@ class SessionGroup {
   // SessionListener call comes from here. Returns the number of descriptors that were ready.
   // milliseconds::max() is the cheapest `max_wait`, and creates a descriptor.
   size_t process_events(std::chrono::milliseconds max_wait);
-  // Ends the current or the next wait of process_events().
-  void interrupt_wait();
   // For a caller with its own event loop: readable while process_events({}) has work, timers included.
   int get_descriptor() const;
   // For a caller whose event loop is process_events(), which saves a system call for each epoch: calls `handler` while

@@ -52,7 +52,6 @@ struct SessionGroup::State {
   UniqueDescriptor epoll_descriptor;
   // Nested in the other, so that a batch does not poll the expensive links that it has no time for.
   UniqueDescriptor expensive_epoll_descriptor;
-  UniqueDescriptor interrupt_descriptor;
   std::optional<UniqueDescriptor> timer_descriptor;  // Only once get_descriptor() has been called.
   feed::TimePoint timer_descriptor_time = feed::TimePoint::max();
   net::Connector connector;

@@ -67,7 +67,8 @@ class Publisher {
   // Of the whole subtree.
   Metrics collect_metrics() const;
   pb::FleetStatus collect_fleet_status() const;
-  // The terms of `agent_hash_sum`. Those of the relays below are current only while request_agent_lists() is repeated.
+  // The hashes of the hosts whose agents are fed, and neither silent nor stale. Those of the relays below are current
+  // only while request_agent_lists() is repeated.
   std::vector<uint64_t> list_fresh_agents() const;
   // Omits those behind a silent connection, or behind another agent than those of list_fresh_agents().
   std::vector<uint32_t> list_connected_daemons(std::span<const uint64_t> fresh_agent_hashes) const;

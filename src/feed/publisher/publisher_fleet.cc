@@ -49,8 +49,6 @@ pb::FleetStatus Publisher::collect_fleet_status() const {
   status.set_unattached_count(agent_errors_.size());
   if (!agent_errors_.empty()) status.set_unattached_example(agent_errors_.begin()->second);
   std::map<uint64_t, pb::FleetStatus::Relay> relays;
-  uint64_t agent_hash_sum = 0;
-  for (const uint64_t hash : list_direct_agents()) agent_hash_sum += hash;
   if (!context_.settings.relay_name.empty()) {
     pb::FleetStatus::Relay relay;
     relay.set_name_hash(hash_name(context_.settings.relay_name));
@@ -63,7 +61,6 @@ pb::FleetStatus Publisher::collect_fleet_status() const {
   const TimePoint now = context_.host.get_time();
   for (const Downstream* child : index_.find_by_key_prefix(map::kRelayPrefix)) {
     if (!child->subtree || child->is_standby() || now - child->request_time >= kRelayStatusLifetime) continue;
-    agent_hash_sum += child->subtree->status.agent_hash_sum();
     merge_unattached_subscribers(status, child->subtree->status);
     for (pb::FleetStatus::Relay relay : child->subtree->status.relays()) {
       relay.set_stale(relay.stale() || child->is_silent(now));
@@ -71,7 +68,6 @@ pb::FleetStatus Publisher::collect_fleet_status() const {
     }
   }
   *status.mutable_delivery() = delivery_reporter_.collect_status();
-  status.set_agent_hash_sum(agent_hash_sum);
   for (auto& [hash, relay] : relays) *status.add_relays() = std::move(relay);
   return status;
 }

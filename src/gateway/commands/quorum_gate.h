@@ -16,8 +16,6 @@ class QuorumGate {
   void wait_for_election(net::Callback callback);
   // As ReplicaClient::wait_for_read_barrier(), but may call `handler` at once.
   void wait_for_read_barrier(ReplicaClient::BarrierHandler handler);
-  // True if there is no quorum and requests are no longer held.
-  bool is_quorum_lost() const { return !has_quorum_ && !election_timer_.is_pending(); }
   // Must be called when the replica's status changes.
   void handle_status();
 

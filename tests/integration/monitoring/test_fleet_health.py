@@ -70,7 +70,6 @@ def test_stale_relay_and_stale_agent_are_named_among_22000_listed_agents(create_
     hashes = [hash_name("first"), *range(1, 22_000), hash_name("last")]
     status = {
         "relays": [{"name_hash": hash_name("child"), "stale": True, "certificate_day_count": 100}],
-        "agent_hash_sum": sum(hashes) % 2**64,
     }
     parent.start()
 

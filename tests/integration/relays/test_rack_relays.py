@@ -242,7 +242,6 @@ def test_rack_relay_describes_only_its_rack_to_operators(cluster, stack, has_cor
     slowest = [("agent", "own"), ("agent", "other"), ("daemon", "0"), ("relay", "a1")]
     status = {
         "relays": [{"name_hash": hash_name(name), "certificate_day_count": 100} for name in ("a0", "a1")],
-        "agent_hash_sum": sum(map(hash_name, hosts)) % 2**64,
         "delivery": {"slowest": [{"kind": kind, "name": name, "lag_ms": 10**6} for kind, name in slowest]},
     }
     metrics = {"agent_cache_write_errors": 1, "relay_diverged_subscribers": -5, "forged": 1}
