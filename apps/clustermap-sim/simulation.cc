@@ -205,20 +205,20 @@ class Simulation {
     next_progress_time_ = run_.start_time + to_nanoseconds(1);
   }
 
-  // Divides the daemons into `rack_daemon_ids` and `survivor_ids_`, and returns the rack's name.
+  // Divides the daemons into `rack_daemon_ids` and `running_ids_`, and returns the rack's name.
   std::string choose_rack() {
     // Prefers daemons that have not failed recently, whose boot flap damping would delay.
     const RecordSet records = observer_->get_state().records;
-    survivor_ids_.resize(options_.daemon_count);
-    std::iota(survivor_ids_.begin(), survivor_ids_.end(), 0);
-    std::ranges::shuffle(survivor_ids_, random_engine_);
-    std::ranges::sort(survivor_ids_, std::greater(), [&](DaemonId id) {
+    running_ids_.resize(options_.daemon_count);
+    std::iota(running_ids_.begin(), running_ids_.end(), 0);
+    std::ranges::shuffle(running_ids_, random_engine_);
+    std::ranges::sort(running_ids_, std::greater(), [&](DaemonId id) {
       const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
       return daemon == nullptr ? 0 : daemon->recent_down_count();
     });
-    const uint32_t rack_index = get_rack_index(survivor_ids_.back());
+    const uint32_t rack_index = get_rack_index(running_ids_.back());
     for (DaemonId id = rack_index; id < options_.daemon_count; id += kRackCount) run_.rack_daemon_ids.push_back(id);
-    std::erase_if(survivor_ids_, [&](DaemonId id) { return get_rack_index(id) == rack_index; });
+    std::erase_if(running_ids_, [&](DaemonId id) { return get_rack_index(id) == rack_index; });
     return make_rack_name(rack_index);
   }
 
@@ -357,8 +357,8 @@ class Simulation {
     while (run_.single_daemon_ids.size() < kSingleFailureCount) {
       // Reports soon after others belong to the same burst, and wait for its next batch.
       wait_until([] { return false; }, to_nanoseconds(kSingleFailureGapSeconds));
-      run_.single_daemon_ids.push_back(survivor_ids_.back());
-      survivor_ids_.pop_back();
+      run_.single_daemon_ids.push_back(running_ids_.back());
+      running_ids_.pop_back();
       fail_daemons({run_.single_daemon_ids.back()}, kReportsPerDaemon, 0);
     }
     restart_daemons(run_.single_daemon_ids);
@@ -374,7 +374,7 @@ class Simulation {
     std::vector<FailureReport> reports;
     for (const DaemonId target_id : target_ids) {
       for (std::set<uint32_t> racks; racks.size() < reports_per_daemon;) {
-        const DaemonId reporter_id = survivor_ids_[random_engine_() % survivor_ids_.size()];
+        const DaemonId reporter_id = running_ids_[random_engine_() % running_ids_.size()];
         if (get_rack_index(reporter_id) == get_rack_index(target_id)) continue;
         if (racks.insert(get_rack_index(reporter_id)).second) reports.push_back({reporter_id, target_id});
       }
@@ -485,7 +485,7 @@ class Simulation {
   TimeNs timeout_;
   TimeNs next_progress_time_ = get_time_ns() + to_nanoseconds(1);
   std::mt19937_64 random_engine_;
-  std::vector<DaemonId> survivor_ids_;  // Daemons that have not failed. The last one fails next.
+  std::vector<DaemonId> running_ids_;  // Daemons that have not failed. The last one fails next.
   ProcessPool processes_;
   RelayAddresses relay_addresses_;
   std::optional<Observer> observer_;

@@ -122,20 +122,21 @@ std::string format_json(const Json& fields, int indent) {
   return fields.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 
-replica::NewHistory make_history(const restore::Plan& plan, const restore::Evidence& evidence, int64_t now_ms) {
-  replica::NewHistory history{.former_member_ids = plan.former_member_ids,
-                              .counters = {plan.counters.epoch, plan.counters.command_index, plan.counters.pool_id},
-                              .time_ms = now_ms,
-                              .min_log_time_ms = compute_min_log_time_ms(evidence, plan.counters.epoch, now_ms)};
+replica::NewGeneration make_generation(const restore::Plan& plan, const restore::Evidence& evidence, int64_t now_ms) {
+  replica::NewGeneration generation{
+      .former_member_ids = plan.former_member_ids,
+      .counters = {plan.counters.epoch, plan.counters.command_index, plan.counters.pool_id},
+      .time_ms = now_ms,
+      .min_log_time_ms = compute_min_log_time_ms(evidence, plan.counters.epoch, now_ms)};
   for (const auto& [id, address] : plan.member_addresses) {
-    pb::PaxosMember& member = *history.members.add_members();
+    pb::PaxosMember& member = *generation.members.add_members();
     member.set_id(id);
     member.set_address(address);
   }
   Json description{{"type", "cluster.restore"}};
   description.update(describe_plan(plan));
-  history.description = format_json(description, -1);
-  return history;
+  generation.description = format_json(description, -1);
+  return generation;
 }
 
 void read_inputs(const NodeConfig& config, RestoreOptions& options, InputReader& reader) {
@@ -177,15 +178,15 @@ void restore_cluster(RestoreOptions options) {
   const restore::Selection& selection = plan->selection;
   const store::StateStore& base =
       member_restore.load_base(selection.base->name, selection.base->is_damaged, selection.base_state->log_index);
-  replica::NewHistory history = make_history(*plan, reader.get_evidence(), environment.now_ms);
-  history.writes = compute_writes(base.get_installed_records(), plan->records);
+  replica::NewGeneration generation = make_generation(*plan, reader.get_evidence(), environment.now_ms);
+  generation.writes = compute_writes(base.get_installed_records(), plan->records);
 
   // The member's files change from here on, so the operator must get the result and its warnings.
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
   // The file is written first, so that no generation starts without it, and replaces the previous one last.
   const fs::path new_token_file = options.admin_token_file.string() + ".new";
   if (!prints_token) os::write_file(new_token_file, admin_token + "\n");
-  member_restore.replace_store(std::move(history));
+  member_restore.replace_store(std::move(generation));
   if (prints_token) {
     fmt::print("{}\n", admin_token);
   } else {

@@ -16,7 +16,7 @@ namespace clustermap::controller {
 namespace {
 
 using abi::ClaimKind;
-using State = PgSurveyor::State;
+using State = PgAnalyzer::State;
 
 // Counts the PGs with one risk, and names the first.
 struct Risk {
@@ -68,16 +68,16 @@ size_t count_daemons(const map::DaemonList& daemons) {
 
 class CopyGuard {
  public:
-  CopyGuard(const PgSurveyor& surveyor, const pb::ControllerQuery& query, const CopyGuardContext& context)
-      : surveyor_(surveyor),
+  CopyGuard(const PgAnalyzer& analyzer, const pb::ControllerQuery& query, const CopyGuardContext& context)
+      : analyzer_(analyzer),
         query_(query),
         context_(context),
-        result_records_(make_result_records(surveyor.get_records(), query.writes())) {
+        result_records_(make_result_records(analyzer.get_records(), query.writes())) {
     selected_ids_.insert(query.destroyed_ids().begin(), query.destroyed_ids().end());
     // Stopping a daemon that is down changes nothing.
     for (const auto* ids : {&query.stopped_ids(), &query.maintained_ids()}) {
       for (const DaemonId id : *ids) {
-        if (const fb::Daemon* daemon = surveyor.find_daemon(id); daemon != nullptr && daemon->up())
+        if (const fb::Daemon* daemon = analyzer.find_daemon(id); daemon != nullptr && daemon->up())
           selected_ids_.insert(id);
       }
     }
@@ -93,7 +93,7 @@ class CopyGuard {
     for (const auto& [pool, result_pool, placements] : list_pools()) {
       const std::vector<bool>& is_held = held_pgs.at(pool.record->id());
       for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
-        const PgSurveyor::PgSummary& summary = pool.pgs[pg];
+        const PgAnalyzer::PgSummary& summary = pool.pgs[pg];
         if (pool.is_unplaced(summary) && !is_held[pg]) continue;
         const bool is_used = is_held[pg] || uses_selected_daemon(placements, pg);
         if (!is_used && !is_erasure() && !(needs_all_reports && summary.state == State::kUnreported)) continue;
@@ -114,7 +114,7 @@ class CopyGuard {
       for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
         if (pool.is_unplaced(pool.pgs[pg])) continue;
         const map::Placement placement = placements.get_placement(pg);
-        const PgReport* report = surveyor_.find_report(pool.record->id(), placement);
+        const PgReport* report = analyzer_.find_report(pool.record->id(), placement);
         if (report == nullptr || report->epoch < query_.release_epoch()) {
           (report == nullptr ? unreported_ : outdated_).add_pg(*pool.record, pg);
         } else if (pool.pgs[pg].state == State::kInactive) {
@@ -144,8 +144,8 @@ class CopyGuard {
   }
 
   void check_last_copies() {
-    PlacementTable table = surveyor_.get_placements();
-    table.update_placements(restore_down_daemons(surveyor_.get_records()));
+    PlacementTable table = analyzer_.get_placements();
+    table.update_placements(restore_down_daemons(analyzer_.get_records()));
     for (const auto& [pool, result_pool, placements] : list_pools()) {
       const PoolPlacements& restored = table.get_pool(pool.record->id());
       const bool may_hold_any_pg = has_left_erased_daemon(*pool.record);
@@ -188,7 +188,7 @@ class CopyGuard {
  private:
   using PgLists = std::map<PoolId, std::vector<PgSinceEpoch>>;
   struct PoolView {
-    const PgSurveyor::Pool& pool;
+    const PgAnalyzer::Pool& pool;
     const fb::Pool& result_pool;  // After the request.
     const PoolPlacements& placements;
   };
@@ -227,9 +227,9 @@ class CopyGuard {
   // Omits the pools that the request deletes.
   std::vector<PoolView> list_pools() const {
     std::vector<PoolView> pools;
-    for (const auto& [id, pool] : surveyor_.get_pools()) {
+    for (const auto& [id, pool] : analyzer_.get_pools()) {
       const auto* result_pool = map::find_decoded<fb::Pool>(result_records_, map::make_pool_key(id));
-      if (result_pool != nullptr) pools.push_back({pool, *result_pool, surveyor_.get_placements().get_pool(id)});
+      if (result_pool != nullptr) pools.push_back({pool, *result_pool, analyzer_.get_placements().get_pool(id)});
     }
     return pools;
   }
@@ -243,14 +243,14 @@ class CopyGuard {
   // Only its report shows whether a PG still needs a daemon that it has left.
   bool may_have_unknown_pgs() const {
     return std::ranges::any_of(selected_ids_, [this](DaemonId id) {
-      const fb::Daemon* daemon = surveyor_.find_daemon(id);
+      const fb::Daemon* daemon = analyzer_.find_daemon(id);
       return context_.are_reports_pending || (daemon != nullptr && !is_active(*daemon));
     });
   }
 
   // Returns the epoch of the report that shows the PG as active. Without one, adds the PG to a risk.
-  std::optional<EpochNumber> find_active_epoch(const PgSurveyor::Pool& pool, const map::Placement& placement) {
-    const PgReport* report = surveyor_.find_report(pool.record->id(), placement);
+  std::optional<EpochNumber> find_active_epoch(const PgAnalyzer::Pool& pool, const map::Placement& placement) {
+    const PgReport* report = analyzer_.find_report(pool.record->id(), placement);
     const bool is_inactive = pool.pgs[placement.pg].state == State::kInactive;
     const EpochNumber first_epoch = context_.versions.empty() ? context_.epoch : context_.versions.front().first_epoch;
     if (report != nullptr && !is_inactive && report->epoch >= first_epoch) return report->epoch;
@@ -271,7 +271,7 @@ class CopyGuard {
   // Whether only a change of its class, or of the daemon's, keeps the pool off an erased daemon.
   bool has_left_erased_daemon(const fb::Pool& pool) const {
     return std::ranges::any_of(query_.destroyed_ids(), [&](DaemonId id) {
-      const fb::Daemon* daemon = surveyor_.find_daemon(id);
+      const fb::Daemon* daemon = analyzer_.find_daemon(id);
       if (daemon == nullptr || pool.device_class() == nullptr ||
           map::to_view(pool.device_class()) == map::to_view(daemon->device_class()))
         return false;
@@ -283,8 +283,8 @@ class CopyGuard {
   // it may be newer than the current primary's, and another command may have counted on that copy.
   std::map<PoolId, std::vector<bool>> find_held_pgs() const {
     std::map<PoolId, std::vector<bool>> held_pgs;
-    for (const auto& [id, pool] : surveyor_.get_pools()) held_pgs[id].resize(pool.pgs.size());
-    for (const auto& [sender_id, daemon_report] : surveyor_.get_table().get_reports()) {
+    for (const auto& [id, pool] : analyzer_.get_pools()) held_pgs[id].resize(pool.pgs.size());
+    for (const auto& [sender_id, daemon_report] : analyzer_.get_table().get_reports()) {
       for (const auto& [pg, report] : daemon_report->pgs) {
         if (!filter_.may_contain_any(report.complete_ids) || !has_selected_daemon(report.complete_ids)) continue;
         const auto pool = held_pgs.find(pg.first);
@@ -300,13 +300,13 @@ class CopyGuard {
     const auto* daemon = map::find_decoded<fb::Daemon>(result_records_, map::make_daemon_key(id));
     if (daemon == nullptr || !daemon->up() || is_selected(id)) return entry->second;
     // Only a report, or the release of its predecessor, shows that a new disk is no longer empty.
-    if (!surveyor_.expects_reports() && result_records_.find_record(map::make_tombstone_key(id))) {
+    if (!analyzer_.expects_reports() && result_records_.find_record(map::make_tombstone_key(id))) {
       replaced_ids_.insert(id);
       return entry->second;
     }
     std::string scope = map::find_maintenance_scope(result_records_, *daemon, !query_.maintained_ids().empty());
     const bool is_suspect =
-        surveyor_.is_mark_down_due(id) || ((uses_reports_ || is_erasure()) && context_.doubtful_ids.contains(id));
+        analyzer_.is_mark_down_due(id) || ((uses_reports_ || is_erasure()) && context_.unconfirmed_ids.contains(id));
     return entry->second = {scope.empty() && !is_suspect, is_active(*daemon), std::move(scope), is_suspect};
   }
 
@@ -330,10 +330,10 @@ class CopyGuard {
   std::map<std::pair<PoolId, uint32_t>, PgChanges> find_pg_changes(const PgLists& pgs) const {
     std::map<std::pair<PoolId, uint32_t>, PgChanges> changes;
     visit_past_placements(context_.versions, pgs, [&](PoolId pool_id, const map::Placement& past) {
-      const map::Placement current = surveyor_.get_placements().get_pool(pool_id).get_placement(past.pg);
+      const map::Placement current = analyzer_.get_placements().get_pool(pool_id).get_placement(past.pg);
       if (past.get_acting() == current.get_acting() && past.daemons == current.daemons) return;
       PgChanges& entry = changes.try_emplace({pool_id, past.pg}, PgChanges{current.get_acting()}).first->second;
-      intersect_acting_sets(*surveyor_.get_pools().at(pool_id).record, entry.continuous_acting, past.get_acting());
+      intersect_acting_sets(*analyzer_.get_pools().at(pool_id).record, entry.continuous_acting, past.get_acting());
       entry.has_used_selected_daemon |= is_affected(past);
     });
     return changes;
@@ -357,7 +357,7 @@ class CopyGuard {
 
   void check_reported_pg(const fb::Pool& pool, const fb::Pool& result_pool, const map::Placement& placement,
                          const PgChanges* changes) {
-    const PgReport& report = *surveyor_.find_report(pool.id(), placement);
+    const PgReport& report = *analyzer_.find_report(pool.id(), placement);
     check_pg(pool, result_pool, placement.pg, [&](map::DaemonList& daemons) {
       if (changes != nullptr || pool.erasure_k() > 0)
         intersect_acting_sets(pool, daemons, changes != nullptr ? changes->continuous_acting : placement.get_acting());
@@ -367,7 +367,7 @@ class CopyGuard {
 
   void remove_incomplete_daemons(const PgReport& report, map::DaemonList& daemons) const {
     for (auto& id : daemons) {
-      if (!surveyor_.is_complete(report, id)) id.reset();
+      if (!analyzer_.is_complete(report, id)) id.reset();
     }
   }
 
@@ -389,7 +389,7 @@ class CopyGuard {
     return placement ? placement->get_acting() : map::DaemonList();
   }
 
-  const PgSurveyor& surveyor_;
+  const PgAnalyzer& analyzer_;
   const pb::ControllerQuery& query_;
   const CopyGuardContext& context_;
   const RecordSet result_records_;
@@ -413,17 +413,17 @@ class CopyGuard {
 
 }  // namespace
 
-std::optional<pb::ControllerAnswer> check_copies(PgSurveyor& surveyor, const pb::ControllerQuery& query,
+std::optional<pb::ControllerAnswer> check_copies(PgAnalyzer& analyzer, const pb::ControllerQuery& query,
                                                  const CopyGuardContext& context) {
   pb::ControllerAnswer answer;
   answer.set_query_id(query.query_id());
-  const bool expects_reports = surveyor.expects_reports();
+  const bool expects_reports = analyzer.expects_reports();
   const bool uses_reports = expects_reports || !query.needs_evidence() || !query.maintained_ids().empty();
-  if (!surveyor.try_update_pgs()) {
-    answer.add_risks(fmt::format("the pools have more than {} PGs", kMaxSurveyedPgCount));
+  if (!analyzer.try_update_pgs()) {
+    answer.add_risks(fmt::format("the pools have more than {} PGs", kMaxAnalyzedPgCount));
     return answer;
   }
-  CopyGuard check(surveyor, query, context);
+  CopyGuard check(analyzer, query, context);
   if (query.stopped_ids_size() + query.destroyed_ids_size() + query.maintained_ids_size() > 0) {
     uses_reports ? check.check_reports() : check.check_acting_sets();
     if (!uses_reports && !query.destroyed_ids().empty()) check.check_last_copies();
@@ -433,7 +433,7 @@ std::optional<pb::ControllerAnswer> check_copies(PgSurveyor& surveyor, const pb:
   check.write_answer(answer);
   if (!query.needs_evidence()) return answer;
   // A command that passed without reports is valid until the map records one, and must not follow this one.
-  if (answer.risks().empty() && surveyor.has_reports() && !surveyor.has_recorded_reports()) return std::nullopt;
+  if (answer.risks().empty() && analyzer.has_reports() && !analyzer.has_recorded_reports()) return std::nullopt;
   if (check.needs_awaited_daemon()) return std::nullopt;
   const bool are_reports_due = !context.has_skipped_epochs && query.release_epoch() <= context.reported_epoch;
   if (!are_reports_due && check.lacks_reports() && expects_reports) return std::nullopt;

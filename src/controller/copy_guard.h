@@ -1,16 +1,16 @@
 #pragma once
 
-#include "controller/pg_survey.h"
+#include "controller/pg_analysis.h"
 #include "controller/placement_history.h"
 
 namespace clustermap::controller {
 
-// What the leader knows besides the surveyor's inputs.
+// What the leader knows besides the analyzer's inputs.
 struct CopyGuardContext {
   EpochNumber epoch = 0;  // Of those inputs.
   // Up to `epoch`. A report from before the first does not count.
   std::vector<PlacementVersion> versions{};
-  std::set<DaemonId> doubtful_ids{};  // See SuspectDaemons.
+  std::set<DaemonId> unconfirmed_ids{};  // See SuspectDaemons.
   std::set<DaemonId> awaited_ids{};
   bool are_reports_pending = false;
   // Epochs were skipped so recently that the latest reports may precede `versions`.
@@ -34,7 +34,7 @@ struct CopyGuardContext {
 // Returns nullopt if a command must ask again: the first reports are not yet recorded in the map, a notice is
 // missing while `are_reports_pending`, a report while `has_skipped_epochs` or after `reported_epoch`, or a needed
 // daemon is in `awaited_ids`.
-std::optional<pb::ControllerAnswer> check_copies(PgSurveyor& surveyor, const pb::ControllerQuery& query,
+std::optional<pb::ControllerAnswer> check_copies(PgAnalyzer& analyzer, const pb::ControllerQuery& query,
                                                  const CopyGuardContext& context);
 
 }  // namespace clustermap::controller

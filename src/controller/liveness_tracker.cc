@@ -395,7 +395,7 @@ SuspectDaemons LivenessTracker::list_suspect_daemons(ServiceTime now) const {
     if (!has_notice && !is_overdue) suspects.awaited_ids.insert(id);
     if (!has_notice || is_overdue ||
         (reports_.is_reported(id) && reports_.list_reporters(id, kMinReporterCount).size() == kMinReporterCount)) {
-      suspects.doubtful_ids.insert(id);
+      suspects.unconfirmed_ids.insert(id);
     }
     return true;
   });

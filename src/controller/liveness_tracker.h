@@ -53,7 +53,7 @@ class LivenessTracker {
   const CommandBodies& get_witness_changes() const { return witness_changes_; }
   // Names each guard that holds a transition back. Call after the functions above.
   std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
-  // Reads every daemon record. An up daemon is doubtful until this leader has received a notice of its current boot.
+  // Reads every daemon record. An up daemon is unconfirmed until this leader has received a notice of its current boot.
   SuspectDaemons list_suspect_daemons(ServiceTime now) const;
 
  private:

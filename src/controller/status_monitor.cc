@@ -13,7 +13,7 @@ namespace {
 
 using nlohmann::json;
 
-// After a survey, those for readers and for health wait this many times its duration, but at most a second.
+// After an analysis, those for readers and for health wait this many times its duration, but at most a second.
 constexpr int kIdleTimeFactor = 3;
 // Of commands, and again of readers, so that no reader can displace a command.
 constexpr ptrdiff_t kMaxQueryCount = 1024;
@@ -28,11 +28,11 @@ std::string join_names(const std::vector<std::string>& names) {
   return count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - count);
 }
 
-pb::ControllerAnswer make_usage_answer(const PgSurvey& survey) {
+pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis) {
   pb::ControllerAnswer answer;
-  answer.set_expects_reports(survey.expects_reports);
-  for (const auto& [id, pool] : survey.pools) *answer.add_pools() = pool.usage;
-  answer.mutable_daemons()->Assign(survey.daemons.begin(), survey.daemons.end());
+  answer.set_expects_reports(analysis.expects_reports);
+  for (const auto& [id, pool] : analysis.pools) *answer.add_pools() = pool.usage;
+  answer.mutable_daemons()->Assign(analysis.daemons.begin(), analysis.daemons.end());
   return answer;
 }
 
@@ -42,30 +42,30 @@ void StatusMonitor::clear_notices() {
   queries_.clear();
   if (!std::exchange(listening_start_, std::nullopt) && table_.get_reports().empty()) return;
   table_ = {};
-  survey_ = {};
-  survey_listening_time_ = {};
+  analysis_ = {};
+  analysis_listening_time_ = {};
   ++term_;
-  background_.run_task([this] { return (surveyor_ = {}, unpeered_pgs_ = {}, true); }, [](bool) {});
+  background_.run_task([this] { return (analyzer_ = {}, unpeered_pgs_ = {}, true); }, [](bool) {});
 }
 
 void StatusMonitor::scan_reports(ServiceTime now) {
   table_.remove_expired_reports(now);
-  is_survey_due_ = true;
+  is_analysis_due_ = true;
 }
 
 void StatusMonitor::advance_time(ServiceTime now) {
   now_ = now;
   if (!listening_start_) listening_start_ = now;
-  start_survey();
+  start_analysis();
 }
 
 void StatusMonitor::track_unpeered_pgs(std::span<const PlacementVersion> versions) {
-  if (surveyor_.has_peering_daemon()) unpeered_pgs_.update_pgs(surveyor_.get_table(), versions);
+  if (analyzer_.has_peering_daemon()) unpeered_pgs_.update_pgs(analyzer_.get_table(), versions);
 }
 
-// One survey answers every query about usage, and one about risks, a command's if there is one.
-void StatusMonitor::start_survey() {
-  if (is_survey_running_ || is_suspended_ || !listening_start_) return;
+// One analysis answers every query about usage, and one about risks, a command's if there is one.
+void StatusMonitor::start_analysis() {
+  if (is_analysis_running_ || is_suspended_ || !listening_start_) return;
   std::vector<uint64_t> usage_query_ids;
   const pb::ControllerQuery* risk_query = nullptr;
   for (const auto& [query, on_answer] : queries_) {
@@ -76,10 +76,10 @@ void StatusMonitor::start_survey() {
       risk_query = &query;
     }
   }
-  const bool is_needed = is_survey_due_ || risk_query != nullptr || !usage_query_ids.empty();
+  const bool is_needed = is_analysis_due_ || risk_query != nullptr || !usage_query_ids.empty();
   if (!is_needed || (now_ < resume_time_ && (risk_query == nullptr || !risk_query->needs_evidence()))) return;
-  is_survey_due_ = false;
-  is_survey_running_ = true;
+  is_analysis_due_ = false;
+  is_analysis_running_ = true;
   const ServiceTime listening_time = now_ - *listening_start_;
   const auto query = risk_query == nullptr ? std::nullopt : std::optional(*risk_query);
   const bool are_reports_pending = listening_time < kReportArrivalTime;
@@ -87,7 +87,7 @@ void StatusMonitor::start_survey() {
   CopyGuardContext context{
       .epoch = state_.epoch,
       .versions = history_.copy_versions(),
-      .doubtful_ids = std::move(suspects.doubtful_ids),
+      .unconfirmed_ids = std::move(suspects.unconfirmed_ids),
       .awaited_ids = std::move(suspects.awaited_ids),
       .are_reports_pending = are_reports_pending,
       .has_skipped_epochs = now_ - snapshot_time_ < kReportArrivalTime,
@@ -95,20 +95,20 @@ void StatusMonitor::start_survey() {
   background_.run_task(
       [this, records = state_.records, table = table_, query, failed_ids = std::move(suspects.failed_ids),
        context = std::move(context)] {
-        surveyor_.set_inputs(records, table, context.epoch, failed_ids);
+        analyzer_.set_inputs(records, table, context.epoch, failed_ids);
         track_unpeered_pgs(context.versions);
-        auto answer = query ? check_copies(surveyor_, *query, context) : std::nullopt;
-        return std::pair(surveyor_.compute_survey(), std::move(answer));
+        auto answer = query ? check_copies(analyzer_, *query, context) : std::nullopt;
+        return std::pair(analyzer_.compute_analysis(), std::move(answer));
       },
       [this, usage_query_ids, query, listening_time, term = term_, start_time = now_](auto result) {
-        is_survey_running_ = false;
+        is_analysis_running_ = false;
         if (term != term_) return;
-        survey_ = std::move(result.first);
-        survey_listening_time_ = listening_time;
+        analysis_ = std::move(result.first);
+        analysis_listening_time_ = listening_time;
         resume_time_ = now_ + std::min<ServiceTime>(kIdleTimeFactor * (now_ - start_time), std::chrono::seconds(1));
         if (query) send_answer(query->query_id(), std::move(result.second));
-        for (const uint64_t id : usage_query_ids) send_answer(id, make_usage_answer(survey_));
-        start_survey();
+        for (const uint64_t id : usage_query_ids) send_answer(id, make_usage_answer(analysis_));
+        start_analysis();
       });
 }
 
@@ -123,13 +123,13 @@ void StatusMonitor::send_answer(uint64_t query_id, std::optional<pb::ControllerA
 }
 
 bool StatusMonitor::is_pool_clean(PoolId pool_id, EpochNumber min_epoch) const {
-  const auto pool = survey_.pools.find(pool_id);
-  return pool != survey_.pools.end() && pool->second.clean_epoch >= std::max<EpochNumber>(min_epoch, 1);
+  const auto pool = analysis_.pools.find(pool_id);
+  return pool != analysis_.pools.end() && pool->second.clean_epoch >= std::max<EpochNumber>(min_epoch, 1);
 }
 
 std::optional<EpochNumber> StatusMonitor::get_oldest_needed_epoch() const {
   if (is_suspended_) return 1;  // Any PG may be unclean.
-  return has_listened_long_enough() ? std::optional(survey_.oldest_needed_epoch) : std::nullopt;
+  return has_listened_long_enough() ? std::optional(analysis_.oldest_needed_epoch) : std::nullopt;
 }
 
 // An unreported or inactive PG may hold any amount, so it can keep a pool full but never make it so.
@@ -151,9 +151,9 @@ CommandBodies StatusMonitor::list_fullness_changes() const {
         json{{"type", "daemon.set_full"}, {"id", id}, {"up_from_epoch", daemon->up_from_epoch()}, {"full", is_full}}
             .dump());
   }
-  for (const auto& [id, survey] : survey_.pools) {
+  for (const auto& [id, analysis] : analysis_.pools) {
     const auto* pool = map::find_decoded<fb::Pool>(records_, map::make_pool_key(id));
-    const std::optional<bool> is_full = pool == nullptr ? std::nullopt : evaluate_pool_fullness(*pool, survey.usage);
+    const std::optional<bool> is_full = pool == nullptr ? std::nullopt : evaluate_pool_fullness(*pool, analysis.usage);
     if (!is_full || pool->is_full() == *is_full) continue;
     bodies.push_back(json{
         {"type", "pool.set_full"}, {"name", pool->name()->str()}, {"full", *is_full}, {"if_version", pool->version()}}
@@ -174,7 +174,7 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
   };
   const auto list_pg_counts = [this](uint32_t (pb::PoolUsage::*get_count)() const) {
     std::vector<std::string> names;
-    for (const auto& [id, pool] : survey_.pools) {
+    for (const auto& [id, pool] : analysis_.pools) {
       const uint32_t count = (pool.usage.*get_count)();
       if (count > 0) names.push_back(fmt::format("{} in pool {}", count, pool.usage.name()));
     }
@@ -187,7 +187,7 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
               "if this lasts, restart the daemons of `clustermapctl daemon list --down`");
   add_warning("pgs_degraded", "PGs lack a copy or are moving", list_pg_counts(&pb::PoolUsage::degraded_count),
               "wait for their recovery; `clustermapctl usage` shows its progress");
-  if (survey_.expects_reports && has_listened_long_enough()) {
+  if (analysis_.expects_reports && has_listened_long_enough()) {
     add_warning("pgs_unreported", "PGs have no current status report", list_pg_counts(&pb::PoolUsage::unreported_count),
                 "check their primaries; until they report, `clustermapctl safe-to-stop` answers no");
   }
@@ -202,7 +202,7 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
   add_warning("daemons_full", "daemons are full", full_ids, capacity_remedy);
   add_warning("daemons_nearly_full", "daemons are over 85% full", nearly_full_ids, capacity_remedy);
   std::vector<std::string> full_pools;
-  for (const auto& [id, pool] : survey_.pools) {
+  for (const auto& [id, pool] : analysis_.pools) {
     if (pool.usage.is_full()) full_pools.push_back(pool.usage.name());
   }
   add_warning("pools_full", "pools have reached their quota", full_pools,
@@ -210,7 +210,7 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
   return warnings;
 }
 
-// It places only the unpeered PGs, so a barrier does not wait for the next survey.
+// It places only the unpeered PGs, so a barrier does not wait for the next analysis.
 void StatusMonitor::answer_peering_query(const pb::ControllerQuery& query,
                                          std::function<void(pb::ControllerAnswer)> on_answer) {
   if (state_.epoch < query.min_epoch() || peering_query_count_ >= kMaxQueryCount) return;
@@ -255,7 +255,7 @@ void StatusMonitor::answer_query(const pb::ControllerQuery& query,
   if (std::ranges::any_of(queries_, has_same_id) || std::ranges::count_if(queries_, has_same_kind) >= kMaxQueryCount)
     return;
   queries_.push_back({query, std::move(on_answer)});
-  start_survey();
+  start_analysis();
 }
 
 }  // namespace clustermap::controller

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "controller/pg_survey.h"
+#include "controller/pg_analysis.h"
 #include "controller/placement_history.h"
 #include "controller/unpeered_pgs.h"
 #include "map/records_generated.h"
@@ -51,13 +51,13 @@ class StatusMonitor {
   }
   // Call it every second.
   void scan_reports(ServiceTime now);
-  // Call it on every tick. Starts a survey if one is due.
+  // Call it on every tick. Starts an analysis if one is due.
   void advance_time(ServiceTime now);
 
   const StatusTable& get_table() const { return table_; }
   // Whether every PG of the pool was reported clean, where its data belongs, at `min_epoch` or later.
   bool is_pool_clean(PoolId pool_id, EpochNumber min_epoch) const;
-  // See PgSurvey. Absent until the reports can have arrived.
+  // See PgAnalysis. Absent until the reports can have arrived.
   std::optional<EpochNumber> get_oldest_needed_epoch() const;
   CommandBodies list_fullness_changes() const;
   std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
@@ -72,9 +72,9 @@ class StatusMonitor {
   };
 
   // Until then, a missing report may only be on its way.
-  bool has_listened_long_enough() const { return survey_listening_time_ >= StatusTable::kReportLifetime; }
-  void start_survey();
-  // Runs on the thread of `background_`, after the surveyor has its inputs.
+  bool has_listened_long_enough() const { return analysis_listening_time_ >= StatusTable::kReportLifetime; }
+  void start_analysis();
+  // Runs on the thread of `background_`, after the analyzer has its inputs.
   void track_unpeered_pgs(std::span<const PlacementVersion> versions);
   void answer_peering_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
   void read_histories(std::map<PoolId, std::vector<PgSinceEpoch>> pgs);
@@ -87,19 +87,19 @@ class StatusMonitor {
   // The map of a report may be as old again as the report.
   PlacementHistory history_{2 * StatusTable::kReportLifetime};
   StatusTable table_;
-  PgSurvey survey_;
-  ServiceTime survey_listening_time_{};
+  PgAnalysis analysis_;
+  ServiceTime analysis_listening_time_{};
   std::optional<ServiceTime> listening_start_;
   ServiceTime now_{};
   ServiceTime snapshot_time_{};  // When `history_` last lost its versions.
   int peering_query_count_ = 0;  // In progress.
   bool is_suspended_ = false;
-  bool is_survey_due_ = false;
-  bool is_survey_running_ = false;
-  ServiceTime resume_time_{};       // Before it, only a command's query starts a survey.
+  bool is_analysis_due_ = false;
+  bool is_analysis_running_ = false;
+  ServiceTime resume_time_{};       // Before it, only a command's query starts an analysis.
   uint64_t term_ = 0;               // Increases when the reports are cleared.
   std::deque<Query> queries_;       // In the order of arrival, until they are answered.
-  PgSurveyor surveyor_;             // Used only by the thread of `background_`.
+  PgAnalyzer analyzer_;             // Used only by the thread of `background_`.
   UnpeeredPgTracker unpeered_pgs_;  // Likewise.
   net::BackgroundThread background_;
   ActingSetReader acting_set_reader_;

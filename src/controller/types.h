@@ -18,8 +18,8 @@ using CommandBodies = std::vector<std::string>;
 struct SuspectDaemons {
   std::set<DaemonId> failed_ids{};  // Their mark-down is due.
   // They are reported or have missed a beacon, or this leader has not heard from them.
-  std::set<DaemonId> doubtful_ids{};
-  // Those of `doubtful_ids` whose first notice to this leader is not yet overdue.
+  std::set<DaemonId> unconfirmed_ids{};
+  // Those of `unconfirmed_ids` whose first notice to this leader is not yet overdue.
   std::set<DaemonId> awaited_ids{};
 };
 

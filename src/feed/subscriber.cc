@@ -275,7 +275,7 @@ Status Subscriber::install_epochs(SubscriberLink& link, EpochBatch epochs) {
   SubscriberLink* other_link = (is_feeding ? standby_ : feeding_).get();
   for (const VerifiedEpochPtr& epoch : *epochs) {
     if (Status status = link.handle_epoch(epoch->state); !status) return status;
-    // A link to another history confirms nothing, and is replaced when its relay fails to pass the held epoch.
+    // A link to another branch confirms nothing, and is replaced when its relay fails to pass the held epoch.
     if (other_link != nullptr) std::ignore = other_link->handle_epoch(epoch->state);
   }
   if (is_feeding) {
@@ -347,7 +347,7 @@ void Subscriber::update_status(TimePoint now) {
     confirmation_time_ = std::max(confirmation_time_, feeding_->get_confirmation_time());
     if (standby_) confirmation_time_ = std::max(confirmation_time_, standby_->get_confirmation_time());
   } else {
-    // The next relay may be of another history, such as a restored one.
+    // The next relay may be of another branch, such as a restored one.
     confirmation_time_ = kNeverConfirmed;
   }
   const SubscriberStatus status{

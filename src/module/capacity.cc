@@ -20,7 +20,7 @@ uint64_t get_nominal_weight(const fb::Daemon& daemon) { return std::max(daemon.w
 
 bool is_serving(const fb::Daemon& daemon) { return is_active(daemon) && daemon.drained_weight() == 0; }
 
-uint64_t get_withdrawn_weight(const fb::Daemon& daemon) {
+uint64_t get_excluded_weight(const fb::Daemon& daemon) {
   // The second condition identifies a new daemon in a record that predates `is_empty`.
   const bool is_empty =
       daemon.is_empty() || (daemon.up_from_epoch() == 0 && daemon.mark_in_on_boot() && !daemon.is_in());
@@ -28,7 +28,7 @@ uint64_t get_withdrawn_weight(const fb::Daemon& daemon) {
 }
 
 void add_weights(fb::TotalsT& totals, const fb::Daemon& daemon, int sign) {
-  totals.withdrawn_weight += sign * get_withdrawn_weight(daemon);
+  totals.excluded_weight += sign * get_excluded_weight(daemon);
   if (!is_serving(daemon)) return;
   totals.in_weight += sign * daemon.weight();
   if (daemon.up_from_epoch() != 0) totals.booted_weight += sign * daemon.weight();
@@ -36,7 +36,7 @@ void add_weights(fb::TotalsT& totals, const fb::Daemon& daemon, int sign) {
 }
 
 bool has_low_in_ratio(const fb::TotalsT& totals) {
-  return totals.in_weight * 100 < (totals.in_weight + totals.withdrawn_weight) * kMinInPercent;
+  return totals.in_weight * 100 < (totals.in_weight + totals.excluded_weight) * kMinInPercent;
 }
 
 bool has_low_up_ratio(const fb::TotalsT& totals) {

@@ -17,7 +17,7 @@ uint64_t get_nominal_weight(const fb::Daemon& daemon);
 // True if the daemon is in with nonzero weight, and not drained.
 bool is_serving(const fb::Daemon& daemon);
 // The weight, before all cuts, of a daemon that is out or drained and may hold data. 0 for any other.
-uint64_t get_withdrawn_weight(const fb::Daemon& daemon);
+uint64_t get_excluded_weight(const fb::Daemon& daemon);
 // Adds the daemon's weights if `sign` is 1, and subtracts them if it is -1.
 void add_weights(fb::TotalsT& totals, const fb::Daemon& daemon, int sign);
 

@@ -15,7 +15,7 @@ constexpr uint32_t fb::TotalsT::* kCounters[] = {&fb::TotalsT::daemon_count, &fb
                                                  &fb::TotalsT::pool_count,   &fb::TotalsT::reporting_count};
 
 constexpr uint64_t fb::TotalsT::* kSums[] = {&fb::TotalsT::in_weight, &fb::TotalsT::booted_weight,
-                                             &fb::TotalsT::up_weight, &fb::TotalsT::withdrawn_weight,
+                                             &fb::TotalsT::up_weight, &fb::TotalsT::excluded_weight,
                                              &fb::TotalsT::pg_copy_count};
 
 }  // namespace

@@ -236,7 +236,7 @@ bool Acceptor::merge_own_sync_position(const pb::SyncPosition& sync_position,
                           (replaced_position != nullptr || has_finished_full_round_);
   const pb::SyncPosition* evidence = is_ignored ? replaced_position : &sync_position;
   const bool lacks_writes = evidence != nullptr && is_ahead(*evidence, *disk_position);
-  // After a restore, whatever the disk lacks belongs to an earlier history.
+  // After a restore, whatever the disk lacks belongs to an earlier generation.
   const bool is_data_lost = lacks_writes ? evidence->write_sequence() > 0 : state_.lost_data();
   const bool is_rollback = is_ahead(sync_position, state_.sync_position()) || is_data_lost != state_.lost_data();
   merge_sync_position(*state_.mutable_sync_position(), *state_.mutable_replaced_positions(), sync_position,

@@ -31,7 +31,7 @@ std::vector<pb::PaxosMember> Context::get_peers() const {
   if (!is_recovering) return members;
   // A partly copied log may end in an old configuration whose members no longer exist.
   add_members(seed_configuration);
-  // After a restore, a removed member may still offer the old history, which an empty log would not contradict.
+  // After a restore, a removed member may still offer the old generation, which an empty log would not contradict.
   if (get_log().get_last_index() == 0) return members;
   // Only members that were added later may have the entries that add them. They connect, so no address is needed.
   pb::PaxosConfiguration advanced_peers;
@@ -75,7 +75,7 @@ void Context::record_contact(MemberId sender_id, const pb::PaxosMessage& message
   if (message.has_recover_reply() || message.has_pre_vote_reply() || message.has_promise()) peer.reply_time = now;
   peer.is_recovering = message.recovering();
   peer.has_lost_data = message.lost_data();
-  peer.has_conflicting_history = false;
+  peer.is_of_other_branch = false;
   peer.last_position = message.last_position();
   if (message.has_accepted()) peer.durable_index = message.accepted().durable_index();
 }

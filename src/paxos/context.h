@@ -19,7 +19,7 @@ struct PeerState {
   Duration reply_time = kDistantPast;  // Of the last answer to a leaderless request, which proves a two-way link.
   bool is_recovering = false;
   bool has_lost_data = false;
-  bool has_conflicting_history = false;
+  bool is_of_other_branch = false;
   pb::PaxosPosition last_position;
   LogIndex durable_index = 0;
 };
@@ -42,7 +42,7 @@ struct Context {
   // The log cannot be extended by fetching until the disk has synced more of it.
   bool is_disk_backlogged() const { return acceptor.get_unsynced_bytes() >= settings.max_in_flight_bytes; }
   bool is_reachable(MemberId peer_id) const;
-  // An index up to which the log of the sender of `message` equals this one, if the two histories agree.
+  // An index up to which the log of the sender of `message` equals this one, if both are of one branch.
   LogIndex find_common_index(const pb::PaxosMessage& message) const;
   // Queues a message that describes the current state. The caller sets the body before it queues another.
   pb::PaxosMessage& queue_message(MemberId receiver_id);

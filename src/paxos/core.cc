@@ -44,7 +44,7 @@ bool Core::is_listening() const {
 
 bool Core::check_history(MemberId sender_id, const pb::PaxosMessage& message) {
   if (!message.has_conflict() && !context_.acceptor.contradicts_chosen_entry(message)) return true;
-  context_.peers[sender_id] = {.has_conflicting_history = true};
+  context_.peers[sender_id] = {.is_of_other_branch = true};
   context_.failure_detector.record_disconnection(sender_id);
   // The side that has a leader keeps serving; the other halts with its data untouched.
   if (!message.has_conflict()) context_.queue_message(sender_id).mutable_conflict()->set_has_leader(has_quorum());
@@ -378,7 +378,7 @@ PeerStatus Core::get_peer_status(MemberId peer_id) const {
     return {.last_index = get_last_index(), .durable_index = context_.acceptor.get_durable_index()};
   const auto peer = context_.peers.find(peer_id);
   if (peer == context_.peers.end()) return {};
-  return {context_.is_reachable(peer_id), peer->second.is_recovering, peer->second.has_conflicting_history,
+  return {context_.is_reachable(peer_id), peer->second.is_recovering, peer->second.is_of_other_branch,
           peer->second.last_position.index(), peer->second.durable_index};
 }
 

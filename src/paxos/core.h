@@ -54,7 +54,7 @@ class Core {
   bool can_propose_tentatively() const;
   // The host has verified the tentative entries up to `index`.
   void accept_tentative_entries(LogIndex index) { context_.acceptor.accept_tentative_entries(index); }
-  // The only way for a leader to withdraw its tentative entries; phase 1 may still adopt some. It keeps counting as the
+  // The only way for a leader to abandon its tentative entries; phase 1 may still adopt some. It keeps counting as the
   // leader, and takes proposals again after phase 1. If that adopts another leader's entry, it counts as an election.
   void renew_ballot();
   // Errors: not_leader, change_in_progress, invalid_argument, already_exists, not_found, would_lose_quorum.

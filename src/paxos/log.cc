@@ -78,7 +78,7 @@ uint64_t Log::get_restore_hash() const {
 
 bool Log::has_other_origin(const pb::PaxosPosition& position, uint64_t restore_hash) const {
   if (get_restore_hash() == 0 || position.index() == 0) return false;
-  // Ballots never decrease along a log. This covers a bootstrap's history, and senders of release 0.4.
+  // Ballots never decrease along a log. This covers the log of a bootstrap, and senders of release 0.4.
   if (position.ballot() < checkpoint_.ballot_starts(0).ballot()) return true;
   return restore_hash != 0 && restore_hash != get_restore_hash();
 }

@@ -33,7 +33,8 @@ class Log {
   bool contains(LogIndex index, uint64_t hash) const;
   // Whether this log is known to have another entry at position.index(), which may be below the base index.
   bool contradicts(const pb::PaxosPosition& position) const;
-  // Identifies the restore that started this history. 0 if none did, or if the checkpoint no longer lists its ballot.
+  // Identifies the restore that started this generation. 0 if none did, or if the checkpoint no longer lists its
+  // ballot.
   uint64_t get_restore_hash() const;
   // Whether a log of chosen entries that ends at `position` is known to have another start than this one.
   // `restore_hash` is that of the other log, or 0. Accepts any index.

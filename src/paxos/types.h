@@ -130,13 +130,13 @@ enum class State {
   kFollower,
   kCandidate,
   kLeader,
-  kHalted,  // A peer has chosen a different history. The core ignores all further input and overwrites nothing.
+  kHalted,  // A peer has chosen a different branch. The core ignores all further input and overwrites nothing.
 };
 
 struct PeerStatus {
   bool is_reachable = false;  // Sent a message within the election timeout. Idle followers send each other none.
   bool is_recovering = false;
-  bool has_conflicting_history = false;  // It has chosen other entries; its messages are ignored.
+  bool is_of_other_branch = false;  // It has chosen other entries; its messages are ignored.
   LogIndex last_index = 0;
   LogIndex durable_index = 0;  // Of its last vote.
 };

@@ -142,7 +142,7 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
                 "keep a copy of this member's data directory, then empty the directory and restart the member");
   }
   for (const pb::PaxosMember& peer : core_->get_peers()) {
-    if (!core_->get_peer_status(peer.id()).has_conflicting_history) continue;
+    if (!core_->get_peer_status(peer.id()).is_of_other_branch) continue;
     add_warning(status, "history_conflict", fmt::format("member {} holds another history than this member", peer.id()),
                 "it has missed a restore by release 0.5 or earlier: stop it, move its data/ away and start it");
   }

@@ -54,7 +54,7 @@ void Proposer::propose_entries() {
     spdlog::warn("result_mispredicted command_index={}", misprediction_->command_index);
     renewal_tokens_.take_tokens(1, now);
     results_.reset();
-    withdrawn_entries_ = context_.core.get_tentative_entries();
+    abandoned_entries_ = context_.core.get_tentative_entries();
     return context_.core.renew_ballot();
   }
   results_->propose_entries(context_.core.can_propose_tentatively() && renewal_tokens_.get_ready_time(1) <= now);
@@ -66,9 +66,9 @@ void Proposer::finish_renewal() {
   if (results_) return;
   results_.emplace(context_, std::exchange(misprediction_, std::nullopt));
   is_last_entry_open_ = false;
-  for (; !withdrawn_entries_.empty(); withdrawn_entries_.pop_back()) {
+  for (; !abandoned_entries_.empty(); abandoned_entries_.pop_back()) {
     pb::LogPayload entry;
-    entry.ParseFromString(withdrawn_entries_.back()->payload());
+    entry.ParseFromString(abandoned_entries_.back()->payload());
     const bool is_dropped = entry.commands().first_command_index() > context_.sequencer.get_accepted_index();
     if (is_dropped) command_entries_.push_front(std::move(entry));
   }

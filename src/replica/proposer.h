@@ -33,7 +33,7 @@ class Proposer {
   std::optional<ResultProposer> results_;  // Absent during a renewal.
   // The cause of the renewal in progress, and the entries that were tentative at its start.
   std::optional<Misprediction> misprediction_;
-  std::deque<paxos::EntryPointer> withdrawn_entries_;
+  std::deque<paxos::EntryPointer> abandoned_entries_;
   // Each renewal delays all commands by two round trips, so nothing is predicted without a token for one.
   TokenBucket renewal_tokens_{/*tokens_per_second=*/0.2, /*capacity=*/4};
 

@@ -68,16 +68,16 @@ void MemberRestore::import_backup(const fs::path& backup_file) {
   buffer.submit_batch();
 }
 
-void MemberRestore::replace_store(NewHistory history) {
-  history.member_id = config_.member_id;
+void MemberRestore::replace_store(NewGeneration generation) {
+  generation.member_id = config_.member_id;
   if (const std::string sync_position = directory_.read_recorded_position(); !sync_position.empty())
-    history.recorded_incarnation = store::decode_number(sync_position);
-  rewriter_->start_history(history);
+    generation.recorded_incarnation = store::decode_number(sync_position);
+  rewriter_->write_generation(generation);
   const std::string first_position = store::read_sync_position(database_->get_buffer().get_database());
   rewriter_.reset();
   database_.reset();
 
-  record_members(config_, history.members);
+  record_members(config_, generation.members);
   const fs::path store_path = directory_.get_store_path();
   if (fs::exists(store_path)) fs::rename(store_path, replaced_path_);
   try {
@@ -90,7 +90,7 @@ void MemberRestore::replace_store(NewHistory history) {
     resolve_replacement();
     throw;
   }
-  store::CountersFile(directory_.get_counters_file()).raise_counters(history.counters);
+  store::CountersFile(directory_.get_counters_file()).raise_counters(generation.counters);
   resolve_replacement();
 }
 

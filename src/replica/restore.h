@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/config.h"
-#include "replica/new_history.h"
+#include "replica/new_generation.h"
 #include "store/blocking_database.h"
 #include "store/data_directory.h"
 
@@ -22,8 +22,8 @@ class MemberRestore {
   // Copies the backup or the closed store at `path`, and applies its log up to `last_log_index`.
   const store::StateStore& load_base(const std::filesystem::path& path, bool is_damaged,
                                      paxos::LogIndex last_log_index);
-  // Writes `history` to that copy, and makes it the member's store. The previous store is archived beside it.
-  void replace_store(NewHistory history);
+  // Writes `generation` to that copy, and makes it the member's store. The previous store is archived beside it.
+  void replace_store(NewGeneration generation);
 
  private:
   void copy_to_staging(const std::filesystem::path& path) const;
@@ -36,7 +36,7 @@ class MemberRestore {
   const std::filesystem::path staging_path_ = directory_.get_path() / "restoring";
   const std::filesystem::path replaced_path_ = directory_.get_path() / "before-restore-pending";
   std::optional<store::BlockingDatabase> database_;
-  std::optional<HistoryRewriter> rewriter_;
+  std::optional<StoreRewriter> rewriter_;
 };
 
 }  // namespace clustermap::replica

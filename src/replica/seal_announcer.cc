@@ -74,7 +74,7 @@ void SealAnnouncer::add_barrier(paxos::Urgency urgency, BarrierHandler handler) 
 
 void SealAnnouncer::confirm_barriers(paxos::ReadTicket ticket) {
   const store::StateStore& store = context_.sequencer.get_store();
-  // The store now has every chosen epoch, so a later one belongs to another history.
+  // The store now has every chosen epoch, so a later one belongs to another branch.
   if (recovered_state_ && store.get_state().epoch() < recovered_state_->epoch) drop_recovered_state();
   const uint64_t required_seal_count = store.get_state().seal_count() + (store.has_unsealed_writes() ? 1 : 0);
   while (confirmed_barrier_count_ < barriers_.size() && barriers_[confirmed_barrier_count_].ticket <= ticket) {

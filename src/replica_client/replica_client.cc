@@ -105,7 +105,7 @@ void ReplicaClient::send_read_barrier() {
                                     was_unverified = unverified_tick_count_ >= kDivergedAfterUnverifiedTicks,
                                     handlers = std::exchange(barrier_handlers_, {})](pb::ReplicaEvent& reply) {
     --pending_barrier_count_;
-    // A replica passes the barrier also for a consumer that is ahead of it, which is then of another history.
+    // A replica passes the barrier also for a consumer that is ahead of it, which is then of another branch.
     const bool is_current = reply.read_barrier_passed() && (sections_ == 0 || is_state_verified_);
     if (is_current) {
       freshness_.handle_confirmation({nonce, state_.epoch, state_.hash}, state_.epoch, state_.hash);

@@ -61,7 +61,7 @@ class ReplicaClient {
   feed::TimePoint get_confirmation_time() const { return freshness_.get_confirmation_time(); }
   // The connected replica has shown that get_state() belongs to its history.
   bool is_state_verified() const { return is_state_verified_; }
-  // get_state() is ahead of a replica that has passed a read barrier, so it belongs to another history.
+  // get_state() is ahead of a replica that has passed a read barrier, so it belongs to another branch.
   bool has_diverged() const { return has_diverged_; }
 
   void send_request(pb::ReplicaRequest request, ReplyHandler on_reply);

@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "store/history_counters.h"
+#include "store/generation_counters.h"
 
 // The only interface through which a replica reaches its disk. database.cc describes the rows.
 namespace clustermap::store {
@@ -72,7 +72,7 @@ struct WriteBatch {
   // Unless empty: once this batch is durable, record these bytes outside the database. They increase bytewise.
   std::string sync_position;
   // Unless its epoch is 0: to record outside the database.
-  HistoryCounters counters;
+  GenerationCounters counters;
 };
 
 struct WriteProgress {

@@ -93,7 +93,7 @@ void DiskDatabase::run_writer() {
   if (stored_epoch_ >= directory_.read_recorded_epoch()) directory_.record_epoch(stored_epoch_);
   WriteProgress progress;
   UnsyncedWork unsynced;
-  HistoryCounters counters;
+  GenerationCounters counters;
   size_t unreported_bytes = 0;
   const auto record_batch = [&](const WriteBatch& batch) {
     progress.written_sequence = batch.sequence;

@@ -100,7 +100,7 @@ void StateStore::seal_writes_after_gap(EpochNumber epoch) {
   CHECK_INVARIANT(epoch > state_.epoch());
   state_.set_epoch(epoch - 1);
   has_unsealed_published_writes_ = true;
-  // No other member of the new history could supply the missing rows.
+  // No other member of the new generation could supply the missing rows.
   for (const Series series : kAllSeries) history_.abandon_gaps(series);
   state_.clear_next_archive_digest();
   history_.discard_rows_before(Series::kEpochs, history_.get_range(Series::kEpochs).end());

@@ -33,7 +33,7 @@ class StateStore {
   EpochNumber get_installed_epoch() const { return state_.epoch() + (has_unsealed_published_writes_ ? 1 : 0); }
   bool has_unsealed_writes() const { return !unsealed_writes_.empty(); }
   size_t get_unsealed_bytes() const { return unsealed_writes_.size(); }
-  HistoryCounters get_counters() const {
+  GenerationCounters get_counters() const {
     return {state_.epoch(), state_.installed_command_index(), state_.restored_pool_id()};
   }
 

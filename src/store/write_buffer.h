@@ -32,7 +32,7 @@ class WriteBuffer {
   void set_first_retained_block(uint64_t block_number) { open_batch_.first_retained_block = block_number; }
   void set_first_archived_day(std::string day) { open_batch_.first_archived_day = std::move(day); }
   void set_sync_position(std::string sync_position) { open_batch_.sync_position = std::move(sync_position); }
-  void set_counters(const HistoryCounters& counters) { open_batch_.counters = counters; }
+  void set_counters(const GenerationCounters& counters) { open_batch_.counters = counters; }
   // The sequence number of the batch that collects mutations now.
   uint64_t get_open_sequence() const { return open_batch_.sequence; }
   // Passes the open batch to the database, unless it is empty and needs no sync.

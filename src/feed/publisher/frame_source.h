@@ -23,7 +23,7 @@ class FrameSource {
   bool is_stale() const { return is_stale_; }
   // Whether `downstream` holds an epoch that the cluster, by a later confirmation, does not have.
   bool is_ahead(const Downstream& downstream) const;
-  // Returns `hash_mismatch` if the cached epoch is of another history. The check is deferred while that epoch is
+  // Returns `hash_mismatch` if the cached epoch is of another branch. The check is deferred while that epoch is
   // outside the history.
   Status check_cached_hash(Downstream& downstream) const;
 

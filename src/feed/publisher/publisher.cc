@@ -404,7 +404,7 @@ void Publisher::handle_gap(const pb::EpochDelta* merged_delta) {
 void Publisher::restart_history(bool loads_history) {
   update_restoring_state();
   const std::vector<Downstream*> downstreams = index_.find_by_key_prefix("");
-  // The new state may be of another history, for which nothing that a downstream holds is verified.
+  // The new state may be of another branch, for which nothing that a downstream holds is verified.
   for (Downstream* downstream : downstreams) {
     for (auto& [id, session] : downstream->sessions) session.held_epoch = 0;
     const std::string* hash = history_.find_hash(downstream->sent_epoch);

@@ -77,7 +77,7 @@ class Publisher {
   void handle_agent_query(const pb::AgentQuery& query) { delivery_reporter_.handle_agent_query(query); }
   // Appends what the subtree has answered so far to `report.restoring_generation`, and asks it again.
   void collect_positions(pb::PositionReport& report);
-  // Describes each downstream that holds an epoch of another history, or was recently refused for that.
+  // Describes each downstream that holds an epoch of another branch, or was recently refused for that.
   std::vector<std::string> list_diverged_downstreams() const;
 
  private:

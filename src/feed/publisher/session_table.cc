@@ -311,7 +311,7 @@ std::string SessionTable::describe_feature_gap(FeatureMask features) const {
   };
   for (const SessionRecord* session : index_) {
     if ((features & ~session->identity.features) == 0 || !is_authorized(*session)) continue;
-    // An agent or a rack's relay may invent a session, or keep one whose credential has been withdrawn.
+    // An agent or a rack's relay may invent a session, or keep one whose credential has been revoked.
     if (!context_.get_records().find_record(make_identity_key(session->identity))) continue;
     const std::string& relay_name = session->relay_name;
     return (relay_name.empty() ? "" : fmt::format("behind relay {}, ", relay_name)) + describe_gap(session->identity);

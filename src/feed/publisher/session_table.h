@@ -19,7 +19,7 @@ class SessionTable {
   // Returns `malformed`, `forbidden` for an invalid proof, or `overloaded` if the sender exceeds its limit of sessions.
   Status apply_report(Downstream& forwarder, const pb::DownstreamReport& report);
   void remove_sessions(Downstream& downstream);
-  // Does not count an epoch that may be of another history, or that the daemon's agent may not report.
+  // Does not count an epoch that may be of another branch, or that the daemon's agent may not report.
   void record_held_epoch(SessionRecord& daemon, EpochNumber epoch);
   // Counts the claims of `epoch` that have become valid, as when the publisher has caught up. An agent sends each once.
   void recheck_held_epochs(EpochNumber epoch);

@@ -13,25 +13,25 @@ class FlapDetector {
   void start_poll(uint64_t interval_s = 1) {
     previous_time_s_ = time_s_;
     time_s_ += interval_s;
-    std::erase_if(histories_,
+    std::erase_if(outages_by_id_,
                   [this](const auto& entry) { return time_s_ - entry.second.failure_time_s > kStableSeconds; });
   }
 
   // Failures in consecutive polls are one outage.
   void record_failure(uint64_t id) {
-    History& history = histories_[id];
-    if (history.outage_count == 0 || history.failure_time_s < previous_time_s_) ++history.outage_count;
-    history.failure_time_s = time_s_;
+    Outages& outages = outages_by_id_[id];
+    if (outages.outage_count == 0 || outages.failure_time_s < previous_time_s_) ++outages.outage_count;
+    outages.failure_time_s = time_s_;
   }
 
   bool is_flapping(uint64_t id) const {
-    const auto entry = histories_.find(id);
-    return entry != histories_.end() && entry->second.outage_count >= kMinOutageCount;
+    const auto entry = outages_by_id_.find(id);
+    return entry != outages_by_id_.end() && entry->second.outage_count >= kMinOutageCount;
   }
 
   std::set<uint64_t> list_flapping_ids() const {
     std::set<uint64_t> ids;
-    for (const auto& [id, history] : histories_) {
+    for (const auto& [id, outages] : outages_by_id_) {
       if (is_flapping(id)) ids.insert(id);
     }
     return ids;
@@ -43,14 +43,14 @@ class FlapDetector {
   // This time without a failure resets the count.
   static constexpr uint64_t kStableSeconds = 15;
 
-  struct History {
+  struct Outages {
     uint64_t outage_count = 0;
     uint64_t failure_time_s = 0;
   };
 
   uint64_t time_s_ = 0;
   uint64_t previous_time_s_ = 0;
-  std::unordered_map<uint64_t, History> histories_;
+  std::unordered_map<uint64_t, Outages> outages_by_id_;
 };
 
 }  // namespace clustermap::gateway

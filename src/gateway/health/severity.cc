@@ -12,7 +12,7 @@ constexpr std::string_view kCriticalCodes[] = {
     "data_lost",            // No write is accepted until a restore.
     "feed_held",            // Subscribers receive no epoch.
     "generation_conflict",  // A member has missed a restore.
-    "history_conflict",     // Members hold different histories.
+    "history_conflict",     // Members hold different branches.
     "history_diverged",     // This member's log differs from the committed one.
     "module_failing",       // The module may refuse every command.
     "network_split",        // Healthy daemons are down, and their PGs may be inactive.
@@ -25,7 +25,7 @@ constexpr std::string_view kCriticalCodes[] = {
     "result_diverged",      // This member computes other results than the committed ones.
     "start_not_permitted",  // No write is accepted.
     "storage_failed",       // This member cannot vote.
-    "subscriber_diverged",  // A subscriber holds an epoch of another history.
+    "subscriber_diverged",  // A subscriber holds an epoch of another branch.
 };
 
 }  // namespace

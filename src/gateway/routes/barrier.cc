@@ -142,7 +142,7 @@ void handle_barrier(const BarrierServices& services, const ExchangePtr& exchange
                                 [&services, exchange, epoch, timeout](const pb::ReplicaEvent& reply) {
                                   if (reply.has_error())
                                     return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
-                                  // An epoch before the parent of the oldest one may belong to a history that a restore
+                                  // An epoch before the parent of the oldest one may belong to a branch that a restore
                                   // discarded.
                                   const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
                                   if (epoch != 0 && epoch + 1 < oldest_epoch)

@@ -161,10 +161,10 @@ class NetEffect {
     return totals;
   }
 
-  // A ratio that is already low forbids only the changes that withdraw more weight than they return.
+  // A ratio that is already low forbids only the changes that exclude more weight than they return.
   Status check_in_weight(const fb::TotalsT& totals) {
     if (!has_low_in_ratio(totals)) return {};
-    int64_t withdrawn_weight = 0;
+    int64_t excluded_weight = 0;
     std::optional<size_t> out_index;
     size_t last_index = 0;
     for (const auto& [key, daemon] : daemons_) {
@@ -172,16 +172,16 @@ class NetEffect {
       if (daemon.previous == nullptr || daemon.current == nullptr) continue;
       const bool was_serving = is_serving(*daemon.previous);
       if (was_serving == is_serving(*daemon.current)) continue;
-      withdrawn_weight +=
-          static_cast<int64_t>(get_withdrawn_weight(*daemon.current) - get_withdrawn_weight(*daemon.previous));
+      excluded_weight +=
+          static_cast<int64_t>(get_excluded_weight(*daemon.current) - get_excluded_weight(*daemon.previous));
       if (was_serving) out_index = std::max(out_index.value_or(0), daemon.last_change_index);
     }
-    if ((!out_index || withdrawn_weight <= 0) && has_low_in_ratio(compute_previous_totals(totals))) return {};
+    if ((!out_index || excluded_weight <= 0) && has_low_in_ratio(compute_previous_totals(totals))) return {};
     unsafe_change_index_ = out_index.value_or(last_index);
     return check_in_ratio(records_);
   }
 
-  // A ratio that is already low forbids only the changes that withdraw an up daemon and do not raise it.
+  // A ratio that is already low forbids only the changes that exclude an up daemon and do not raise it.
   Status check_up_weight(const fb::TotalsT& totals) {
     if (!has_low_up_ratio(totals)) return {};
     const fb::TotalsT previous = compute_previous_totals(totals);

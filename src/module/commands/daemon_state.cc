@@ -44,7 +44,7 @@ Status check_up_ratio(const RecordReader& records) {
 Status check_in_ratio(const RecordReader& records) {
   const fb::TotalsT totals = read_totals(records);
   if (!has_low_in_ratio(totals)) return {};
-  return make_unsafe_error("id", "only ", describe_ratio(totals.in_weight, totals.in_weight + totals.withdrawn_weight),
+  return make_unsafe_error("id", "only ", describe_ratio(totals.in_weight, totals.in_weight + totals.excluded_weight),
                            " would be in and not drained, which is less than ", kMinInPercent, "%");
 }
 

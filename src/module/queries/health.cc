@@ -37,11 +37,10 @@ void write_daemon_warnings(const Query& query) {
         "see `clustermapctl daemon list --down --in`, and restart them or run `clustermapctl daemon mark-out`");
   }
   if (has_low_in_ratio(totals)) {
-    write_warning(
-        query.writer, "low_in_ratio",
-        concatenate_text("only ", describe_ratio(totals.in_weight, totals.in_weight + totals.withdrawn_weight),
-                         " is in and not drained, so no daemon is marked out automatically"),
-        "boot or mark in the other daemons, or run `clustermapctl daemon remove` for those that are retired");
+    write_warning(query.writer, "low_in_ratio",
+                  concatenate_text("only ", describe_ratio(totals.in_weight, totals.in_weight + totals.excluded_weight),
+                                   " is in and not drained, so no daemon is marked out automatically"),
+                  "boot or mark in the other daemons, or run `clustermapctl daemon remove` for those that are retired");
   }
 }
 

@@ -39,7 +39,7 @@ std::string sync_contents(const std::filesystem::path& path, bool syncs_director
 }
 
 // Advances `state`, and returns the row of the history for it. Returns nullopt if `delta` does not follow `state`: the
-// hashes reject a damaged delta, and one of another history.
+// hashes reject a damaged delta, and one of another branch.
 std::optional<pb::StoredEpoch> recover_epoch(EpochState& state, const pb::EpochDelta& delta) {
   const RecordSet previous_records = state.records;
   const auto is_published = [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); };
@@ -98,7 +98,7 @@ void PublishedEpochFile::drop_synced_deltas() {
   const auto is_obsolete = [this](EpochNumber epoch) {
     if (epoch <= node_.get_published_state(Stage::kSynced).epoch) return true;
     if (!node_.has_quorum() || epoch <= node_.get_published_state(Stage::kChosen).epoch) return false;
-    // A later epoch than that of a quorum belongs to another history, or the file is damaged.
+    // A later epoch than that of a quorum belongs to another branch, or the file is damaged.
     needs_replacement_ = true;
     return true;
   };

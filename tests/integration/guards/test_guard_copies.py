@@ -92,7 +92,7 @@ def test_report_does_not_count_after_its_pg_has_left_and_returned(fleet):
     fleet.start_recorded_reports()
     fleet.report_epoch = fleet.leader.get_status()["epoch"]
     set_override(fleet, [3, 4, 5])
-    wait_until(lambda: not get_usage(fleet)["clean_pg_count"], "the survey of the new placement")
+    wait_until(lambda: not get_usage(fleet)["clean_pg_count"], "the analysis of the new placement")
     set_override(fleet, [0, 1, 2])
     assert send_batch(fleet.leader, "replace", [3, 4, 5]) == "unsafe_change"
     assert send_batch(fleet.leader, "mark_down", [0]) == "unsafe_change"

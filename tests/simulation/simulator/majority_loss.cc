@@ -1,6 +1,6 @@
 #include "simulator/majority_loss.h"
 
-#include "replica/new_history.h"
+#include "replica/new_generation.h"
 
 namespace clustermap::simulation {
 namespace {
@@ -17,7 +17,7 @@ Disk::Image restore_image(Disk::Image image, MemberId member_id, const pb::Paxos
                           int64_t time_ms = kRestoreTimeMs) {
   Disk disk(std::move(image));
   store::WriteBuffer buffer(disk);
-  replica::HistoryRewriter(buffer).start_history(
+  replica::StoreRewriter(buffer).write_generation(
       {.member_id = member_id,
        .members = members,
        .counters = {static_cast<uint64_t>(time_ms), static_cast<uint64_t>(time_ms)},

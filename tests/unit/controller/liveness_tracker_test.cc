@@ -172,7 +172,7 @@ TEST_F(Liveness, LateBeaconsPreventTheBeaconTimeout) {
     advance_time(10s, 1);
   }
   EXPECT_THAT(tracker.list_failures(now), IsEmpty());
-  EXPECT_THAT(tracker.list_suspect_daemons(now).doubtful_ids, ElementsAre(0));
+  EXPECT_THAT(tracker.list_suspect_daemons(now).unconfirmed_ids, ElementsAre(0));
 }
 
 TEST_F(Liveness, LateShutdownCountsUnlessAnotherNoticeFollows) {

@@ -45,11 +45,11 @@ class EvidenceTest : public ModuleTest {
     pb::InvocationResult result = invoke_natively(map.records, abi::Operation::kAdmit, dry_run.invocation);
     Admission::Effect effect = admission.handle_dry_run(dry_run.invocation, &result);
     if (const auto* query = std::get_if<Admission::QueryController>(&effect)) {
-      controller::PgSurveyor surveyor;
-      surveyor.set_inputs(map.records, table_);
-      const auto answer = controller::check_copies(surveyor, query->query,
+      controller::PgAnalyzer analyzer;
+      analyzer.set_inputs(map.records, table_);
+      const auto answer = controller::check_copies(analyzer, query->query,
                                                    {.epoch = map.epoch,
-                                                    .doubtful_ids = doubtful_ids,
+                                                    .unconfirmed_ids = unconfirmed_ids,
                                                     .awaited_ids = awaited_ids,
                                                     .reported_epoch = reported_epoch});
       if (answer) return admission.handle_controller_answer(*answer);
@@ -71,7 +71,7 @@ class EvidenceTest : public ModuleTest {
     return describe_result(copy.run_operation(abi::Operation::kApply, command));
   }
 
-  std::set<DaemonId> doubtful_ids;
+  std::set<DaemonId> unconfirmed_ids;
   std::set<DaemonId> awaited_ids;
   EpochNumber reported_epoch = UINT64_MAX;
 
@@ -127,7 +127,7 @@ TEST_F(EvidenceTest, LossOfACountedCopyOnAnOutDaemonMakesEvidenceStale) {
 TEST_F(EvidenceTest, ControllerDefersItsAnswerUntilTheFirstNoticeOfANeededDaemonIsOverdue) {
   record_reports();
   const json stop = make_daemon_command("mark_down", 0);
-  doubtful_ids = awaited_ids = {4};
+  unconfirmed_ids = awaited_ids = {4};
   EXPECT_TRUE(std::holds_alternative<Admission::QueryController>(admit_command(stop)));
   awaited_ids.clear();
   EXPECT_NE(get_refusal(stop).find("silent"), std::string::npos);

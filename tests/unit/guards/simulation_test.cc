@@ -94,7 +94,7 @@ class Simulation {
     Time start_time{};
     size_t version_index = 0;
     controller::StatusTable table{};
-    controller::PgSurveyor surveyor{};
+    controller::PgAnalyzer analyzer{};
   };
 
   uint32_t draw_number(size_t count) { return engine_() % count; }
@@ -218,12 +218,12 @@ class Simulation {
   void perform_effect(Request& request, Admission::QueryController& effect) {
     Controller& node = controllers_[is_calm_ || draw_number(8) > 0 ? 0 : 1];
     node.version_index = std::max(node.version_index, request.version_index);
-    node.surveyor.set_inputs(versions_[node.version_index], node.table);
+    node.analyzer.set_inputs(versions_[node.version_index], node.table);
     controller::CopyGuardContext context{.epoch = node.version_index + 1,
                                          .versions = history_.copy_versions(),
                                          .are_reports_pending = now_ - node.start_time < 6s};
     std::erase_if(context.versions, [&](const auto& version) { return version.first_epoch > context.epoch; });
-    const auto answer = controller::check_copies(node.surveyor, effect.query, context);
+    const auto answer = controller::check_copies(node.analyzer, effect.query, context);
     if (answer) return dispatch_effect(request, request.admission.handle_controller_answer(*answer));
     schedule_event(250ms, [this, &request, effect]() mutable { perform_effect(request, effect); });
   }

@@ -176,7 +176,7 @@ TEST_F(DiskRecovery, ConflictWithATrimmedHistoryHaltsBeforeAnySnapshot) {
   run_for(1s);
   EXPECT_EQ(get_core(1).get_state(), State::kHalted);
   EXPECT_EQ(members[1].disk.entries.back()->payload(), "a");
-  EXPECT_TRUE(leader.get_peer_status(1).has_conflicting_history);
+  EXPECT_TRUE(leader.get_peer_status(1).is_of_other_branch);
   EXPECT_TRUE(leader.has_quorum());
 }
 

@@ -270,7 +270,7 @@ TEST_F(DeferredHistoryTest, EarlierReleasesRefuseTheStoreOnlyWhileItHasAGap) {
   EXPECT_EQ(destination.read_format_version(), kFormatVersion);
 }
 
-TEST_F(DeferredHistoryTest, NewHistoryHasNoGap) {
+TEST_F(DeferredHistoryTest, NewGenerationHasNoGap) {
   destination->seal_writes_after_gap(100);
   EXPECT_FALSE(destination->get_history().has_gaps());
 }

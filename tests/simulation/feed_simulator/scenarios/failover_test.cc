@@ -298,7 +298,7 @@ TEST_P(FailoverTest, EverySubscriberIsCurrentWithin6SecondsOfARestore) {
   EXPECT_LT(fleet->wait_until_current(60s), 6s);
 }
 
-TEST_P(FailoverTest, SubscribersAheadOfANewHistoryStayStale) {
+TEST_P(FailoverTest, SubscribersAheadOfANewGenerationStayStale) {
   start_fleet(kAllKinds);
   fleet->restore_service(2);
   // The new history passes their epoch meanwhile.

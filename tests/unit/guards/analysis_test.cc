@@ -3,7 +3,7 @@
 #include <random>
 
 #include "controller/past_placements.h"
-#include "controller/pg_survey.h"
+#include "controller/pg_analysis.h"
 #include "unit/guards/storage_model.h"
 
 namespace clustermap::module_support {
@@ -41,7 +41,7 @@ void apply_random_change(TestMap& map, std::mt19937& engine) {
   ++map.epoch;
 }
 
-void expect_equal_surveys(const controller::PgSurvey& actual, const controller::PgSurvey& expected) {
+void expect_equal_analyses(const controller::PgAnalysis& actual, const controller::PgAnalysis& expected) {
   EXPECT_EQ(actual.oldest_needed_epoch, expected.oldest_needed_epoch);
   for (const auto& [id, pool] : expected.pools) {
     EXPECT_EQ(actual.pools.at(id).usage.SerializeAsString(), pool.usage.SerializeAsString());
@@ -49,13 +49,13 @@ void expect_equal_surveys(const controller::PgSurvey& actual, const controller::
   }
 }
 
-TEST(SurveyTest, IncrementalSurveyEqualsANewOne) {
+TEST(AnalysisTest, IncrementalAnalysisEqualsANewOne) {
   TestMap map = make_small_map();
   map.apply_valid_command({{"type", "feature.require"}, {"feature", "acting_sets"}});
   std::mt19937 engine(1);
   StorageModel storage;
   controller::StatusTable table;
-  controller::PgSurveyor surveyor;
+  controller::PgAnalyzer analyzer;
   for (int round = 0; round < 1000 && !HasFailure(); ++round) {
     SCOPED_TRACE(round);
     for (uint32_t count = engine() % 3; count > 0; --count) apply_random_change(map, engine);
@@ -66,19 +66,19 @@ TEST(SurveyTest, IncrementalSurveyEqualsANewOne) {
       if (engine() % 5 == 0) table.add_notice(map.records, report, now);
     }
     table.remove_expired_reports(now);
-    controller::PgSurveyor new_surveyor;
-    for (controller::PgSurveyor* target : {&surveyor, &new_surveyor}) target->set_inputs(map.records, table);
-    expect_equal_surveys(surveyor.compute_survey(), new_surveyor.compute_survey());
-    ASSERT_TRUE(surveyor.try_update_pgs());
+    controller::PgAnalyzer new_analyzer;
+    for (controller::PgAnalyzer* target : {&analyzer, &new_analyzer}) target->set_inputs(map.records, table);
+    expect_equal_analyses(analyzer.compute_analysis(), new_analyzer.compute_analysis());
+    ASSERT_TRUE(analyzer.try_update_pgs());
     StorageModel::visit_pgs(map.records, [&](const fb::Pool& pool, const map::Placement& expected) {
-      const map::Placement actual = surveyor.get_placements().get_pool(pool.id()).get_placement(expected.pg);
+      const map::Placement actual = analyzer.get_placements().get_pool(pool.id()).get_placement(expected.pg);
       EXPECT_EQ(std::tie(actual.daemons, actual.up, actual.primary, actual.temporary_acting),
                 std::tie(expected.daemons, expected.up, expected.primary, expected.temporary_acting));
     });
   }
 }
 
-TEST(SurveyTest, PastPlacementsAreThoseOfEveryVersion) {
+TEST(AnalysisTest, PastPlacementsAreThoseOfEveryVersion) {
   using Mapping = std::tuple<PoolId, uint32_t, map::DaemonList, map::DaemonList>;
   TestMap map = make_small_map();
   map.apply_valid_command({{"type", "feature.require"}, {"feature", "acting_sets"}});
@@ -110,7 +110,7 @@ TEST(SurveyTest, PastPlacementsAreThoseOfEveryVersion) {
   }
 }
 
-TEST(SurveyTest, PlacesOnlyThePgsThatAChangeCanAffect) {
+TEST(AnalysisTest, PlacesOnlyThePgsThatAChangeCanAffect) {
   constexpr uint64_t kPgCount = 131'072;
   TestMap map = make_reference_map(1);
   controller::PlacementTable table;

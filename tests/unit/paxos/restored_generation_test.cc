@@ -6,10 +6,10 @@ namespace {
 constexpr LogIndex kRestoredIndex = 10;
 constexpr uint64_t kRestoredRound = 2000;
 
-class RestoredHistory : public TestCluster {
+class RestoredGeneration : public TestCluster {
  protected:
   // Gives every member of `member_ids` the store that a restore in the ballot of `round` writes, and starts them.
-  void start_history(const std::vector<MemberId>& member_ids, uint64_t round, LogIndex index, uint64_t incarnation) {
+  void start_generation(const std::vector<MemberId>& member_ids, uint64_t round, LogIndex index, uint64_t incarnation) {
     StoredState disk;
     pb::PaxosPosition& first = *disk.checkpoint.add_ballot_starts();
     first.set_index(1);
@@ -31,10 +31,10 @@ class RestoredHistory : public TestCluster {
 
   // Member 3 keeps a longer log with higher sync positions, and its messages arrive before it receives any.
   void check_old_member_halts(uint64_t old_round, bool sends_restore_hash) {
-    start_history({1, 2, 3}, old_round, 10 * kRestoredIndex, 100 * kSuspectIncarnationIncrement);
+    start_generation({1, 2, 3}, old_round, 10 * kRestoredIndex, 100 * kSuspectIncarnationIncrement);
     start_member(3);
     partition_network({{1, 2}});
-    start_history({1, 2}, kRestoredRound, kRestoredIndex, kSuspectIncarnationIncrement);
+    start_generation({1, 2}, kRestoredRound, kRestoredIndex, kSuspectIncarnationIncrement);
     const MemberId leader_id = find_leader();
     const Ballot ballot = get_core(leader_id).get_ballot();
     for (Packet packet : std::exchange(withheld_packets, {})) {
@@ -52,11 +52,11 @@ class RestoredHistory : public TestCluster {
   }
 };
 
-TEST_F(RestoredHistory, IgnoresALongerLogOfALowerBallot) {
+TEST_F(RestoredGeneration, IgnoresALongerLogOfALowerBallot) {
   check_old_member_halts(kRestoredRound / 2, /*sends_restore_hash=*/false);
 }
 
-TEST_F(RestoredHistory, IgnoresALongerLogOfAnotherRestoreWithAHigherBallot) {
+TEST_F(RestoredGeneration, IgnoresALongerLogOfAnotherRestoreWithAHigherBallot) {
   check_old_member_halts(kRestoredRound * 2, /*sends_restore_hash=*/true);
 }
 

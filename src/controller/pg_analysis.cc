@@ -1,4 +1,4 @@
-#include "controller/pg_survey.h"
+#include "controller/pg_analysis.h"
 
 #include <algorithm>
 #include <set>
@@ -10,32 +10,32 @@ namespace clustermap::controller {
 namespace {
 
 using PgStatus = pb::DaemonNotice::PgStatus;
-using State = PgSurveyor::State;
+using State = PgAnalyzer::State;
 
-PoolSurvey sum_pgs(const PgSurveyor::Pool& pool, EpochNumber& oldest_needed_epoch) {
-  PoolSurvey survey{.clean_epoch = UINT64_MAX};
+PoolAnalysis sum_pgs(const PgAnalyzer::Pool& pool, EpochNumber& oldest_needed_epoch) {
+  PoolAnalysis analysis{.clean_epoch = UINT64_MAX};
   std::array<uint32_t, static_cast<size_t>(State::kClean) + 1> counts{};
   uint64_t byte_count = 0;
   uint32_t below_min_size_count = 0;
-  for (const PgSurveyor::PgSummary& pg : pool.pgs) {
+  for (const PgAnalyzer::PgSummary& pg : pool.pgs) {
     ++counts[static_cast<size_t>(pg.state)];
     below_min_size_count += pg.is_below_min_size ? 1 : 0;
     byte_count += std::min(pg.byte_count, UINT64_MAX - byte_count);
-    EpochNumber& epoch = pg.state == State::kClean ? survey.clean_epoch : oldest_needed_epoch;
+    EpochNumber& epoch = pg.state == State::kClean ? analysis.clean_epoch : oldest_needed_epoch;
     if (pg.state != State::kUnreported) epoch = std::min(epoch, pg.epoch);
   }
-  survey.usage.set_byte_count(byte_count);
-  survey.usage.set_below_min_size_count(below_min_size_count);
-  survey.usage.set_inactive_count(counts[static_cast<size_t>(State::kInactive)]);
-  survey.usage.set_degraded_count(counts[static_cast<size_t>(State::kDegraded)]);
-  survey.usage.set_clean_count(counts[static_cast<size_t>(State::kClean)]);
-  if (survey.usage.clean_count() < pool.pgs.size()) survey.clean_epoch = 0;
-  return survey;
+  analysis.usage.set_byte_count(byte_count);
+  analysis.usage.set_below_min_size_count(below_min_size_count);
+  analysis.usage.set_inactive_count(counts[static_cast<size_t>(State::kInactive)]);
+  analysis.usage.set_degraded_count(counts[static_cast<size_t>(State::kDegraded)]);
+  analysis.usage.set_clean_count(counts[static_cast<size_t>(State::kClean)]);
+  if (analysis.usage.clean_count() < pool.pgs.size()) analysis.clean_epoch = 0;
+  return analysis;
 }
 
 }  // namespace
 
-void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber epoch, std::set<DaemonId> failed_ids) {
+void PgAnalyzer::set_inputs(RecordSet records, StatusTable table, EpochNumber epoch, std::set<DaemonId> failed_ids) {
   epoch_ = epoch;
   failed_ids_ = std::move(failed_ids);
   records_ = std::move(records);
@@ -79,35 +79,35 @@ void PgSurveyor::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
   });
 }
 
-const PgSurveyor::Daemon* PgSurveyor::find_entry(std::optional<DaemonId> id) const {
+const PgAnalyzer::Daemon* PgAnalyzer::find_entry(std::optional<DaemonId> id) const {
   const auto entry = id ? daemons_.find(*id) : daemons_.end();
   return entry == daemons_.end() ? nullptr : &entry->second;
 }
 
-const fb::Daemon* PgSurveyor::find_daemon(std::optional<DaemonId> id) const {
+const fb::Daemon* PgAnalyzer::find_daemon(std::optional<DaemonId> id) const {
   const Daemon* daemon = find_entry(id);
   return daemon == nullptr ? nullptr : daemon->record;
 }
 
 // A daemon that has never booted has not failed.
-bool PgSurveyor::has_failed(std::optional<DaemonId> id) const {
+bool PgAnalyzer::has_failed(std::optional<DaemonId> id) const {
   const fb::Daemon* daemon = find_daemon(id);
   return daemon != nullptr && !daemon->up() && daemon->up_from_epoch() != 0;
 }
 
-const PgReport* PgSurveyor::find_report(PoolId pool_id, const map::Placement& placement) const {
+const PgReport* PgAnalyzer::find_report(PoolId pool_id, const map::Placement& placement) const {
   const Daemon* primary = find_entry(placement.primary);
   if (primary == nullptr || primary->report == nullptr) return nullptr;
   const auto entry = primary->report->pgs.find({pool_id, placement.pg});
   return entry == primary->report->pgs.end() ? nullptr : &entry->second;
 }
 
-bool PgSurveyor::is_complete(const PgReport& report, std::optional<DaemonId> id) const {
+bool PgAnalyzer::is_complete(const PgReport& report, std::optional<DaemonId> id) const {
   const Daemon* daemon = find_entry(id);
   return daemon != nullptr && daemon->up_from_epoch <= report.epoch && std::ranges::count(report.complete_ids, *id) > 0;
 }
 
-PgSurveyor::PgSummary PgSurveyor::summarize_pg(const fb::Pool& pool, const map::Placement& placement,
+PgAnalyzer::PgSummary PgAnalyzer::summarize_pg(const fb::Pool& pool, const map::Placement& placement,
                                                const PgSummary& previous) const {
   PgSummary pg{.mapping_hash = map::hash_mapping(placement), .primary_id = map::encode_daemon_id(placement.primary)};
   const bool has_moved = previous.mapping_hash != 0 && previous.mapping_hash != pg.mapping_hash;
@@ -130,7 +130,7 @@ PgSurveyor::PgSummary PgSurveyor::summarize_pg(const fb::Pool& pool, const map::
 }
 
 // A table shares the entries that have not changed with its copies.
-DaemonFilter PgSurveyor::find_changed_reports() const {
+DaemonFilter PgAnalyzer::find_changed_reports() const {
   std::vector<std::pair<DaemonId, std::shared_ptr<const DaemonReport>>> changed_reports;
   std::ranges::set_symmetric_difference(examined_table_.get_reports(), table_.get_reports(),
                                         std::back_inserter(changed_reports));
@@ -139,10 +139,10 @@ DaemonFilter PgSurveyor::find_changed_reports() const {
   return filter;
 }
 
-bool PgSurveyor::try_update_pgs() {
+bool PgAnalyzer::try_update_pgs() {
   uint64_t pg_count = 0;
   for (const auto& [id, pool] : pools_) pg_count += pool.record->pg_count();
-  if (pg_count > kMaxSurveyedPgCount) return false;
+  if (pg_count > kMaxAnalyzedPgCount) return false;
   if (std::exchange(is_up_to_date_, true)) return true;
   placements_.update_placements(records_);
   const DaemonFilter changed_reports = find_changed_reports();
@@ -167,7 +167,7 @@ bool PgSurveyor::try_update_pgs() {
   return true;
 }
 
-std::vector<pb::DaemonUsage> PgSurveyor::list_daemon_usage() const {
+std::vector<pb::DaemonUsage> PgAnalyzer::list_daemon_usage() const {
   std::vector<pb::DaemonUsage> daemons;
   for (const auto& [id, report] : table_.get_reports()) {
     const Daemon* daemon = find_entry(id);
@@ -181,12 +181,12 @@ std::vector<pb::DaemonUsage> PgSurveyor::list_daemon_usage() const {
   return daemons;
 }
 
-PgSurvey PgSurveyor::compute_survey() {
+PgAnalysis PgAnalyzer::compute_analysis() {
   const bool examines_pgs = (has_reports() || has_failed_daemon_) && try_update_pgs();
-  PgSurvey survey{.daemons = list_daemon_usage(), .expects_reports = expects_reports()};
+  PgAnalysis analysis{.daemons = list_daemon_usage(), .expects_reports = expects_reports()};
   for (const auto& [id, pool] : pools_) {
-    PoolSurvey& entry = survey.pools[id];
-    if (examines_pgs) entry = sum_pgs(pool, survey.oldest_needed_epoch);
+    PoolAnalysis& entry = analysis.pools[id];
+    if (examines_pgs) entry = sum_pgs(pool, analysis.oldest_needed_epoch);
     pb::PoolUsage& usage = entry.usage;
     usage.set_name(pool.record->name()->str());
     usage.set_quota_bytes(pool.record->quota_bytes());
@@ -197,9 +197,9 @@ PgSurvey PgSurveyor::compute_survey() {
     }
     usage.set_unreported_count(pool.record->pg_count() - usage.clean_count() - usage.degraded_count() -
                                usage.inactive_count() - usage.unplaced_count());
-    if (survey.expects_reports && usage.unreported_count() > 0) survey.oldest_needed_epoch = 1;
+    if (analysis.expects_reports && usage.unreported_count() > 0) analysis.oldest_needed_epoch = 1;
   }
-  return survey;
+  return analysis;
 }
 
 }  // namespace clustermap::controller

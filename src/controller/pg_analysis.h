@@ -10,16 +10,16 @@
 namespace clustermap::controller {
 
 // With more PGs in all, none is examined, and all count as unreported.
-inline constexpr uint64_t kMaxSurveyedPgCount = 1 << 21;
+inline constexpr uint64_t kMaxAnalyzedPgCount = 1 << 21;
 
-struct PoolSurvey {
+struct PoolAnalysis {
   pb::PoolUsage usage;
   // The oldest epoch at which its PGs were reported, if all are clean where their data belongs. Otherwise 0.
   EpochNumber clean_epoch = 0;
 };
 
-struct PgSurvey {
-  std::map<PoolId, PoolSurvey> pools{};
+struct PgAnalysis {
+  std::map<PoolId, PoolAnalysis> pools{};
   std::vector<pb::DaemonUsage> daemons{};
   bool expects_reports = false;  // Some daemon has reported, now or to an earlier leader.
   // The first epoch that a PG may need in order to peer. UINT64_MAX if all are clean, or if no reports are expected.
@@ -28,7 +28,7 @@ struct PgSurvey {
 
 // Keeps the state of every PG, and examines one again only if its placement, one of its daemons or its primary's
 // report has changed. Does no I/O.
-class PgSurveyor {
+class PgAnalyzer {
  public:
   enum class State : uint8_t { kUnreported, kInactive, kDegraded, kClean };
   struct PgSummary {
@@ -54,7 +54,7 @@ class PgSurveyor {
   void set_inputs(RecordSet records, StatusTable table, EpochNumber epoch = 0, std::set<DaemonId> failed_ids = {});
   // Brings get_placements() and Pool::pgs up to date with the inputs. Returns false if there are too many PGs.
   bool try_update_pgs();
-  PgSurvey compute_survey();
+  PgAnalysis compute_analysis();
 
   const RecordSet& get_records() const { return records_; }
   const PlacementTable& get_placements() const { return placements_; }
