@@ -46,3 +46,10 @@ A PG whose last interval had two daemons, one restarted and one dead, now waits 
 the mark-out. After a restore, every daemon must answer or be marked lost.
 
 At first a declaration of loss survived a restore: [restore-excuses-no-disk.md](restore-excuses-no-disk.md).
+
+## A declaration covered a returned disk
+
+A model testing the tombstones found that `mark-lost` or a forced release of a displaced disk also excused the disk that `restore-disk` had
+returned, because `lost_epoch` is one bound for a daemon id. A PG then resumed without a write that only the returned disk held. The tombstone
+now stores that a disk was returned, and neither command raises the bound for the tombstone alone. Ranges of epochs for each disk would
+avoid the daemon's stop, but every library and store would have to learn them.

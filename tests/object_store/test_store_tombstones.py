@@ -8,7 +8,7 @@ import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.known_issues import is_reached_within
 from object_store.store import POOL_NAME, SETTINGS, Store
 
 NAME = "object0"
@@ -59,17 +59,7 @@ def test_pg_waits_for_the_retired_disk_with_its_last_write(store, verb, is_lost)
     assert store.client.read_object(NAME) == (old_value if is_lost else value)
 
 
-DECLARATION_COVERS_RETURNED_DISK = mark_known_issue("lost_epoch covers every earlier disk of a daemon id")
-
-
-@pytest.mark.parametrize(
-    "command_type",
-    [
-        None,
-        pytest.param("daemon.release_disk", marks=DECLARATION_COVERS_RETURNED_DISK),
-        pytest.param("daemon.mark_lost", marks=DECLARATION_COVERS_RETURNED_DISK),
-    ],
-)
+@pytest.mark.parametrize("command_type", [None, "daemon.release_disk", "daemon.mark_lost"])
 def test_pg_waits_for_a_returned_disk_after_the_loss_of_the_disk_that_it_displaced(store, command_type):
     daemon, directory = store.daemons[2], store.daemons[2].directory
     stop_daemon(store, 0)
@@ -85,14 +75,17 @@ def test_pg_waits_for_a_returned_disk_after_the_loss_of_the_disk_that_it_displac
     # The daemon is up, so daemon.mark_lost names only the tombstone. It restarts before it has peered.
     store.start_daemons([daemon])
     daemon.kill()
-    if command_type:
+    if command_type == "daemon.mark_lost":
+        answer = store.cluster.resolve_command({"type": command_type, "id": 2, "force": True}).json
+        assert "returned disk" in answer["error"]["message"]
+    elif command_type:
         store.apply_command(command_type, id=2, force=True)
     store.apply_command("daemon.mark_down", id=2, force=True)
     store.apply_command("daemon.mark_out", id=4, force=True)
     store.start_daemons([store.daemons[0]])
     is_served = is_reached_within(lambda: store.list_results(type="get", name=NAME) != [], timeout_s=8)
     store.start_daemons([daemon])
-    check_promise(store.client.read_object(NAME) == value and not is_served, "the PG waits for the returned disk")
+    assert store.client.read_object(NAME) == value and not is_served
 
 
 def test_disk_is_released_once_its_pg_has_peered_without_it(store):

@@ -64,6 +64,11 @@ Status mark_daemon_lost(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(check_version(command, daemon != nullptr ? daemon->version() : tombstone.version));
   if (tombstone.disks.empty() && daemon->up())
     return make_error(kFailedPrecondition, "id", "daemon ", id, " is up; mark it down first");
+  if (tombstone.has_returned_disk && daemon != nullptr && daemon->up()) {
+    return make_error(kFailedPrecondition, "id", "daemon ", id,
+                      " is up with a returned disk, whose earlier writes the declaration would cover too; stop it, "
+                      "mark it lost and start it again");
+  }
   RETURN_IF_ERROR(
       require_force(command, "id", "PGs would resume without daemon ", id, ", and lose each write that only it holds"));
   if (daemon != nullptr && !daemon->up() && daemon->lost_epoch() <= daemon->up_from_epoch())
@@ -93,6 +98,8 @@ Status release_disk(Transaction& transaction, const Command& command) {
     transaction.preconditions.add_claim(abi::ClaimKind::kSafeToRelease, epoch);
   }
   RETURN_IF_ERROR(transaction.delete_record(map::make_tombstone_key(tombstone.id)));
+  // `lost_epoch` covers every earlier disk. Without evidence, peering must still wait for a returned one.
+  if (tombstone.has_returned_disk && command.is_forced) return {};
   return raise_lost_epoch(transaction, tombstone.id, std::max<EpochNumber>(epoch, tombstone.lost_epoch));
 }
 
@@ -141,6 +148,7 @@ Status restore_disk(Transaction& transaction, const Command& command) {
   } else if (map::may_hold_data(*current)) {
     add_retired_disk(tombstone, *current, transaction.get_header().epoch, /*is_removal=*/false);
   }
+  tombstone.has_returned_disk = true;
   RETURN_IF_ERROR(store_tombstone(transaction, tombstone));
   return store_daemon(transaction, daemon);
 }
@@ -195,6 +203,7 @@ Status retire_disk(Transaction& transaction, const Command& command, DaemonId id
   }
   fb::TombstoneT tombstone = load_tombstone(transaction, id);
   add_retired_disk(tombstone, daemon, transaction.get_header().epoch, is_removal);
+  tombstone.has_returned_disk = false;
   return store_tombstone(transaction, tombstone);
 }
 
