@@ -22,6 +22,16 @@ names the last commit that changed its substance.
 - [Commit throughput: batches, the fuel bound and the leader's loop](commit-throughput.md)
 - [Commit in one round trip](one-round-trip.md)
 - [A commit's packets and syncs](commit-packets-and-syncs.md)
+- [The generation is a record, and a restore asks the subscribers](generation-is-a-record.md)
+- [A restore selects one state](restore-selects-one-state.md)
+- [What a complete restore proves](what-a-complete-restore-proves.md)
+- [Backups over REST](backups-over-rest.md)
+- [Subscribers expose a rollback](subscribers-expose-rollbacks.md)
+- [A copied store counts as lost data](copies-count-as-lost-data.md)
+- [The scrub read the page cache](scrub-reads-the-device.md)
+- [The first seal read a table file on the event loop](first-seal-read-a-table-file.md)
+- [The audit trail is searched by its highest timestamps](audit-search-by-highest-timestamp.md)
+- [Supporting one previous release](one-previous-release.md)
 
 ## Containing commands
 
@@ -39,6 +49,9 @@ names the last commit that changed its substance.
 - [Upgrading the map code](upgrades.md)
 - [Activations that write](migration.md)
 - [How long a finalization delays fences](finalization-delay.md)
+- [The quarantine covers every decoding of a record](quarantine-at-the-decoder.md)
+- [A quarantined record is not an absent one](quarantined-record-is-not-absent.md)
+- [The library tries maps in a helper program](trials-in-a-helper-program.md)
 
 ## The map
 
@@ -61,6 +74,11 @@ names the last commit that changed its substance.
 - [Restartable import](restartable-import.md)
 - [Batching failure reports, and the controller's clock](controller.md)
 - [Deciding which side of a data-network partition goes down](partitioned-daemons.md)
+- [A failure report carries its proof](failure-reports-with-proof.md)
+- [Stalled heartbeats and down witnesses](stalled-heartbeats-and-down-witnesses.md)
+- [A disk is erased in two steps](two-step-erasure.md)
+- [A restore excuses no disk](restore-excuses-no-disk.md)
+- [An import stores which commands it has applied](imports-store-their-commands.md)
 
 ## Distribution
 
@@ -93,6 +111,12 @@ names the last commit that changed its substance.
 - [The agent's local protocol](agent-protocol.md)
 - [One core under the C++, C and Python clients](library-core.md)
 - [The client's map and cache](client-map-and-cache.md)
+- [A high-water mark needs a proof](high-water-mark-needs-a-proof.md)
+- [An agent asks a member for a verdict on a withheld epoch](verdict-on-a-withheld-epoch.md)
+- [Descriptors wait for a request once many are unread](descriptors-on-request.md)
+- [Trials copy no fences, and a reader keeps no replaced confirmation](reader-copies-and-retained-confirmations.md)
+- [Propagation counts what the map expects](propagation-counts-what-the-map-expects.md)
+- [The library has a private copy of OpenSSL](private-openssl.md)
 
 ## Network and operations
 
@@ -101,6 +125,8 @@ names the last commit that changed its substance.
 - [Revocation, CA rotation and token scopes](revocation.md)
 - [Health of relays and agents](fleet-health.md)
 - [Packaging and the member list outside the log](packaging.md)
+- [An expiry fails closed](expiry-fails-closed.md)
+- [A refusal hid an applied command](refusal-of-a-repeated-request.md)
 
 ## Tests and measurement
 
@@ -117,6 +143,12 @@ names the last commit that changed its substance.
 - [Baseline](baseline.md)
 - [The reference workload after the fan-out work](reference-benchmark.md)
 - [Measuring faults, and waiting for subscribers](fault-benchmark.md)
+- [Where the time goes in a cell](where-the-time-goes.md)
+- [CI runs its stages side by side](ci-side-by-side.md)
+- [What mixed clusters of 0.5 and 0.6 still got wrong](mixed-clusters-with-0.5.md)
+- [A test of rollbacks, and of two election scenarios](testing-rollbacks-and-elections.md)
+- [Testing the witnesses](testing-the-witnesses.md)
+- [Retries of the example store add no load](retries-that-add-no-load.md)
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # The loss of a majority, and the numbers after a restore
 
-Status: current. Commit: 4f8bba1.
+Status: partly superseded by [generation-is-a-record.md](generation-is-a-record.md). Commit: 4f8bba1.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Deciding which side of a data-network partition goes down
 
-Status: extended by healthy-side-marked-down.md, void-failure-reports.md and five-failure-epochs.md. Commit: fe07a93.
+Status: superseded by [failure-reports-with-proof.md](failure-reports-with-proof.md), after it was extended by healthy-side-marked-down.md, void-failure-reports.md and five-failure-epochs.md. Commit: fe07a93.
 
 **Problem.** Two reporting hosts marked a daemon down. When one rack lost its data network but still reached the service,
 both sides reported each other, and all 12 healthy daemons of three racks went down (2,254 of 3,800 at full size).

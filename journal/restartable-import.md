@@ -1,6 +1,6 @@
 # Restartable import
 
-Status: current. Commit: e675e82.
+Status: superseded by [imports-store-their-commands.md](imports-store-their-commands.md). Commit: e675e82.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # A restore keeps every withdrawal that a member knows
 
-Status: current. Commit: 09554bd.
+Status: superseded by [restore-selects-one-state.md](restore-selects-one-state.md). Commit: 09554bd.
 
 **Problem.** A restore made revoked tokens valid again, and likewise client keys, assignments and fences, although a member's
 directory showed better.

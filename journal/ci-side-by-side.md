@@ -1,0 +1,1 @@
+# CI runs its stages side by side
