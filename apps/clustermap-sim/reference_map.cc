@@ -8,6 +8,7 @@
 
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "map/tombstones.h"
 
 namespace clustermap::sim {
 namespace {
@@ -144,6 +145,9 @@ std::vector<std::string> plan_daemons(const ClusterAccess& access, const MapSize
   remove_surplus_daemons(plan, size, records);
   for (DaemonId id = 0; id < size.daemon_count; ++id) {
     if (records.find_record(map::make_daemon_key(id))) continue;
+    // An earlier run has removed it, and this one derives the same key.
+    if (records.find_record(map::make_tombstone_key(id)))
+      plan.add_command(fmt::format(R"({{"type":"daemon.release_disk","id":{},"force":true}})", id));
     plan.add_command(fmt::format(
         R"({{"type":"daemon.create","id":{},"host":"{}","rack":"{}","weight":6.82,"public_key":"{}"}})", id,
         make_host_name(id), make_rack_name(get_rack_index(id)), access.derive_public_key(make_daemon_name(id))));

@@ -1,6 +1,7 @@
 """A pytest plugin that spreads the tests over the workers of `--dist loadgroup`, the longest first."""
 
 import json
+import os
 from collections import defaultdict
 from pathlib import Path
 
@@ -48,5 +49,9 @@ class DurationRecorder:
 
 
 def pytest_configure(config: pytest.Config) -> None:
-    if config.getoption("--record-durations") and not hasattr(config, "workerinput"):
+    if hasattr(config, "workerinput"):
+        # Linux shares the CPUs equally among sessions, and each node has its own. In one session, all workers together
+        # would get the share of one node, and the proxies and daemons that run in their threads would stall.
+        os.setsid()
+    elif config.getoption("--record-durations"):
         config.pluginmanager.register(DurationRecorder())

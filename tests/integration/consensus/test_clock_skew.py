@@ -255,4 +255,5 @@ def test_member_that_starts_without_quorum_serves_only_tokens_without_an_expiry(
     for peer in cluster.members[1:]:
         peer.start()
     wait_until(lambda: member.get("/v1/pools", token="valid").status == 200, "the accepted token")
-    assert member.get("/v1/pools", token="expired").status == 401
+    # The member can turn stale again while its peers start, and then answers 503.
+    assert wait_until(lambda: {member.get("/v1/pools", token="expired").status} - {503}, "a final answer") == {401}

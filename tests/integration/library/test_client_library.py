@@ -42,8 +42,10 @@ def test_examples_boot_locate_fence_and_report(cluster, start_program, key_file,
 
     vm_client = start_example("example-vm-client", "vm", "volumes")
     placement = cluster.members[0].get("/v1/placement?pool=volumes&object=disk.7").json
-    expected = "epoch={epoch} pg={pg} primary={primary} address=10.0.0.1:680{primary}".format(**placement)
-    assert vm_client.exchange_line("disk.7") == expected
+    epoch_field, location = vm_client.exchange_line("disk.7").split(" ", 1)
+    assert location == "pg={pg} primary={primary} address=10.0.0.1:680{primary}".format(**placement)
+    # The controller's choice of witnesses can make a further epoch at any time.
+    assert epoch <= int(epoch_field.removeprefix("epoch=")) <= cluster.wait_for_convergence()[0]
     vm_client.expect_clean_exit()
 
     assert daemons[0].exchange_line(f"write 1 {epoch} vm old {public_key} 10.1.0.1") == "allowed"
