@@ -31,6 +31,26 @@ void add_member_warnings(pb::ReplicaStatus& status) {
   }
 }
 
+void add_quorum_warnings(pb::ReplicaStatus& status, MemberId member_id, size_t majority_size) {
+  const char* const recovery_remedy =
+      "run every member: a new cluster needs all of them once, and a member of an existing one recovers from the "
+      "others";
+  if (!status.quorum()) {
+    add_warning(
+        status, "no_quorum", make_no_quorum_error(member_id).message(),
+        status.suspect()
+            ? recovery_remedy
+            : fmt::format("make sure that {} members are running and connected; if that many will never return, stop "
+                          "the remaining member with the highest epoch and run `clustermapd backup restore --members "
+                          "IDS` there",
+                          majority_size));
+  }
+  if (status.suspect()) {
+    add_warning(status, "disk_suspect", "this member's disk is empty, restored or damaged, so it serves no data",
+                recovery_remedy);
+  }
+}
+
 }  // namespace
 
 void add_warning(pb::ReplicaStatus& status, const char* code, std::string message, std::string remedy) {
@@ -146,23 +166,7 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
     add_warning(status, "history_conflict", fmt::format("member {} holds another history than this member", peer.id()),
                 "it has missed a restore by release 0.5 or earlier: stop it, move its data/ away and start it");
   }
-  const char* const recovery_remedy =
-      "run every member: a new cluster needs all of them once, and a member of an existing one recovers from the "
-      "others";
-  if (!status.quorum()) {
-    add_warning(
-        status, "no_quorum", make_no_quorum_error(options_.member_id).message(),
-        status.suspect()
-            ? recovery_remedy
-            : fmt::format("make sure that {} members are running and connected; if that many will never return, stop "
-                          "the remaining member with the highest epoch and run `clustermapd backup restore --members "
-                          "IDS` there",
-                          context_.get_majority_size()));
-  }
-  if (status.suspect()) {
-    add_warning(status, "disk_suspect", "this member's disk is empty, restored or damaged, so it serves no data",
-                recovery_remedy);
-  }
+  add_quorum_warnings(status, options_.member_id, context_.get_majority_size());
   if (store_.get_history().has_gaps()) {
     add_warning(status, "history_incomplete",
                 "this member votes, and is downloading the results and epochs that it missed",

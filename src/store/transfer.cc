@@ -114,6 +114,21 @@ Status check_request(const pb::TransferRequest& request, const History& history)
   return {};
 }
 
+// `has_earlier_state` says that an earlier chunk of the same snapshot has had the state.
+Status check_chunk_format(const pb::TransferChunk& chunk, bool has_earlier_state) {
+  if (chunk.format_version() != kFormatVersion && chunk.format_version() != kGenerationFormatVersion) {
+    return Error{ErrorCode::kUnsupportedVersion, fmt::format("the snapshot has store format version {}, expected {}",
+                                                             chunk.format_version(), kFormatVersion)};
+  }
+  const bool lacks_state = !chunk.has_state() && !chunk.record_chunks().empty() && !has_earlier_state;
+  if (lacks_state || std::cmp_greater(chunk.series_size(), kAllSeries.size()) ||
+      (chunk.has_state() && chunk.state().series_size() != kAllSeries.size())) {
+    return Error{ErrorCode::kMalformedSnapshot,
+                 "a transfer chunk has records without a state, or a wrong number of series"};
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<bool> TransferSender::add_history_rows(const pb::TransferRequest& request, const History& history,
@@ -272,17 +287,8 @@ bool TransferReceiver::adopt_ranges(pb::ReplicatedState& state) const {
 
 Result<std::optional<TransferReceiver::Completion>> TransferReceiver::add_chunk(
     pb::TransferChunk chunk, const RowHandler& on_row, const ArchivePageHandler& on_archive_page) {
-  if (chunk.format_version() != kFormatVersion && chunk.format_version() != kGenerationFormatVersion) {
-    return Error{ErrorCode::kUnsupportedVersion, fmt::format("the snapshot has store format version {}, expected {}",
-                                                             chunk.format_version(), kFormatVersion)};
-  }
-  const bool lacks_state = !chunk.has_state() && !chunk.record_chunks().empty() &&
-                           (!decoder_ || chunk.snapshot_id() != request_.snapshot_id());
-  if (lacks_state || std::cmp_greater(chunk.series_size(), kAllSeries.size()) ||
-      (chunk.has_state() && chunk.state().series_size() != kAllSeries.size())) {
-    return Error{ErrorCode::kMalformedSnapshot,
-                 "a transfer chunk has records without a state, or a wrong number of series"};
-  }
+  const Status status = check_chunk_format(chunk, decoder_ && chunk.snapshot_id() == request_.snapshot_id());
+  if (!status) return status.error();
   open_request_count_ = 0;
   for (int index = 0; index < chunk.series_size(); ++index) {
     add_rows(kAllSeries.at(index), *chunk.mutable_series(index), on_row);
