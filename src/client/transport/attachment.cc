@@ -30,6 +30,13 @@ constexpr PingTiming kEarlyPingTiming{1500ms, 700ms};
 // A slower exchange of clock readings is repeated, because the store would look older than it is.
 constexpr feed::Duration kMaxClockError = 50ms;
 
+// Before it is authenticated, the peer cannot deny the subscriber.
+Error decode_refusal(const pb::AttachmentEvent& event) {
+  const auto& reason = event.has_suspension() ? event.suspension() : event.disconnect();
+  return {reason.code() == ErrorCode::kLimitExceeded ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable,
+          fmt::format("refused with {:?}", reason.message())};
+}
+
 }  // namespace
 
 std::filesystem::path get_agent_socket_path(std::string_view cluster_id) {
@@ -102,11 +109,7 @@ Status Attachment::handle_frame(std::string_view payload) {
   if (!parse_message(payload, event)) return Error{ErrorCode::kMalformed, "a frame is not an AttachmentEvent"};
   if (!link_.challenge.empty()) {
     if (event.has_greeting()) return handle_greeting(event.greeting());
-    // Before it is authenticated, the peer cannot deny the subscriber.
-    const auto& reason = event.has_suspension() ? event.suspension() : event.disconnect();
-    const Error refusal{
-        reason.code() == ErrorCode::kLimitExceeded ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable,
-        fmt::format("refused with {:?}", reason.message())};
+    const Error refusal = decode_refusal(event);
     if (!event.has_suspension() || std::exchange(link_.is_suspended, true)) return refusal;
     // The agent ends the wait first, with its reason.
     start_timer(2 * kHandshakeTimeout, [this] { check_handshake(); });
