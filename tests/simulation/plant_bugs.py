@@ -23,6 +23,8 @@ sys.path.append(str(Path(__file__).resolve().parents[2] / "tools"))
 from ninja_build import REPOSITORY_DIRECTORY, Compilation, list_compilations, run_ninja_tool  # noqa: E402
 
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / "build/release"
+# A bug in a header recompiles dozens of objects.
+COMPILER_COUNT_PER_BUG = 8
 COMPILER_ENVIRONMENT = os.environ | {"CCACHE_BASEDIR": str(REPOSITORY_DIRECTORY), "CCACHE_NOHASHDIR": "1"}
 
 
@@ -44,6 +46,10 @@ def load_bugs() -> list[Bug]:
     return bugs
 
 
+def run_compiler(command: list[str]) -> None:
+    subprocess.run(["ccache", *command], cwd=BUILD_DIRECTORY, env=COMPILER_ENVIRONMENT, check=True)
+
+
 def build_faulty_program(bug: Bug, compilations: list[Compilation], output_directory: Path) -> Path:
     """Compiles only the objects that read `bug.file`. They precede the libraries at link time, and so replace them."""
     original_file = REPOSITORY_DIRECTORY / bug.file
@@ -53,15 +59,16 @@ def build_faulty_program(bug: Bug, compilations: list[Compilation], output_direc
 
     build_commands = run_ninja_tool(BUILD_DIRECTORY, "commands", f"test-bin/{bug.command[0]}")
     linker, *link_arguments = shlex.split(build_commands.splitlines()[-1].split(" && ")[1])
+    compile_commands = []
     for index, compilation in enumerate(compilations):
         if original_file in compilation.input_files and f" -o {compilation.object_name} " in build_commands:
             source_file = faulty_file if compilation.source_file == original_file else compilation.source_file
-            object_file = output_directory / f"{index}.o"
-            include_flags = ["-iquote", str(output_directory / Path(bug.file).parts[0])]
-            flags = [*include_flags, *compilation.flags, "-w"]
-            command = ["ccache", compilation.arguments[0], *flags, "-c", str(source_file)]
-            subprocess.run([*command, "-o", object_file], cwd=BUILD_DIRECTORY, env=COMPILER_ENVIRONMENT, check=True)
-            link_arguments = [str(object_file), *(word for word in link_arguments if word != compilation.object_name)]
+            object_file = str(output_directory / f"{index}.o")
+            flags = ["-iquote", str(output_directory / Path(bug.file).parts[0]), *compilation.flags, "-w"]
+            compile_commands.append([compilation.arguments[0], *flags, "-c", str(source_file), "-o", object_file])
+            link_arguments = [object_file, *(word for word in link_arguments if word != compilation.object_name)]
+    with ThreadPoolExecutor(COMPILER_COUNT_PER_BUG) as executor:
+        list(executor.map(run_compiler, compile_commands))
     program = output_directory / bug.command[0]
     link_arguments[link_arguments.index("-o") + 1] = str(program)
     subprocess.run([linker, *link_arguments], cwd=BUILD_DIRECTORY, check=True)
