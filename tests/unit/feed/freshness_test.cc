@@ -19,6 +19,15 @@ TEST(FreshnessTest, CountsFromTheRequestAndSubtractsTheAge) {
   EXPECT_TRUE(freshness.is_stale(kStartTime + 2500ms));
 }
 
+TEST(FreshnessTest, ASnapshotNeedsANewConfirmation) {
+  Freshness freshness;
+  freshness.handle_confirmation({freshness.start_request(kStartTime), 7, "a"}, 7, "a");
+  ASSERT_FALSE(freshness.is_stale(kStartTime));
+  freshness.handle_snapshot();
+  freshness.handle_epoch(9, "c");
+  EXPECT_TRUE(freshness.is_stale(kStartTime));
+}
+
 TEST(FreshnessTest, WaitsForTheConfirmedEpoch) {
   Freshness freshness;
   freshness.handle_confirmation({freshness.start_request(kStartTime), 9, "c"}, 7, "a");
