@@ -200,7 +200,11 @@ def test_sources_of_members_that_were_copied_one_at_a_time_form_no_quorum(create
         # Otherwise the later sources would refuse the earlier ones, and need no sync position.
         (source.directory / "denied_keys.txt").unlink(missing_ok=True)
         source.start()
-    check_data_is_lost(sources[:1])
+    # Both reach the last source, which knows their successors. They show `data_lost` only if they also reach each
+    # other before the first has learned the new address of the second.
+    for source in sources[:2]:
+        wait_for_warning(source, "disk_suspect")
+        assert wait_until(lambda: source.send_command(make_daemon_command(9)), "an answer").status == 503
     assert not is_reached_within(lambda: any(read_replica_status(source).quorum for source in sources), timeout_s=4)
     create_daemons(cluster, [1])
     for member, log_size in zip(cluster.members, log_sizes):
