@@ -45,7 +45,7 @@ def test_examples_boot_locate_fence_and_report(cluster, start_program, key_file,
     epoch_field, location = vm_client.exchange_line("disk.7").split(" ", 1)
     assert location == "pg={pg} primary={primary} address=10.0.0.1:680{primary}".format(**placement)
     # The controller's choice of witnesses can make a further epoch at any time.
-    assert epoch <= int(epoch_field.removeprefix("epoch=")) <= cluster.wait_for_convergence()[0]
+    assert epoch_field in [f"epoch={number}" for number in range(epoch, cluster.wait_for_convergence()[0] + 1)]
     vm_client.expect_clean_exit()
 
     assert daemons[0].exchange_line(f"write 1 {epoch} vm old {public_key} 10.1.0.1") == "allowed"
