@@ -75,7 +75,14 @@ def test_restarted_majority_writes_before_its_lagging_member_has_the_history(cre
         wait_until(lambda: "history_incomplete" not in list_warning_codes(lagging), "the download of the history")
         cluster.wait_for_convergence()
         assert lagging.get(paths[0]).json["changes"] == current.get(paths[0]).json["changes"]
-        assert lagging.get(paths[1]).json["items"] == current.get(paths[1]).json["items"]
+
+        def get_full_page(member):
+            """A slow read ends its page early."""
+            items = member.get(paths[1]).json["items"]
+            return items if len(items) == 3 else None
+
+        pages = [wait_until(lambda: get_full_page(member), "a page of three results") for member in (lagging, current)]
+        assert pages[0] == pages[1]
         assert [lagging.get(path).status for path in deferred_paths] == [200, 200]
 
 

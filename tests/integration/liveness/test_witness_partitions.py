@@ -39,6 +39,7 @@ class Fleet(contextlib.ExitStack):
         self._are_peers = are_peers
         self._unanswered_counts = collections.Counter()
         self._subscribers = []
+        self._round_count = 0
         for daemon_id in DAEMON_IDS:
             seed = create_daemon(cluster, daemon_id, rack=f"rack{get_rack(daemon_id)}").private_key
             subscriber = Subscriber(cluster.client_config_file, Credentials(seed, daemon_id=daemon_id))
@@ -54,6 +55,9 @@ class Fleet(contextlib.ExitStack):
         self.callback(self._is_stopping.set)
         wait_until(lambda: not self.list_down_ids(), "the boots")
         wait_for_witnesses(self.member, RACK_COUNT)
+        # The promises are for daemons that probe the witnesses, so the faults start only once all of them do.
+        last_round = self._round_count + 2 * MAX_UNANSWERED_COUNT
+        wait_until(lambda: self._round_count >= last_round, "heartbeats to the witnesses")
         self.boot_epochs = self.list_boot_epochs()
 
     def list_down_ids(self):
@@ -89,6 +93,7 @@ class Fleet(contextlib.ExitStack):
                         pass
                     if daemon_id not in self.hung_ids:
                         self._send_heartbeats(daemon_id)
+            self._round_count += 1
 
     def _send_heartbeats(self, daemon_id):
         process = self.processes[daemon_id]

@@ -253,7 +253,8 @@ def test_relay_refuses_only_the_identity_whose_record_it_fails_on(create_cluster
             check_subscriber(cluster, other)
             # Unlike a denial, this failure raises no exception, and the subscriber keeps trying.
             assert refused.receive_update(2) is None and refused.state.epoch == 0
-            assert get_restart_count(member, "relay") == 2
+            # On a busy machine, the supervisor's kill can precede the limit on CPU time, and it names no record.
+            assert get_restart_count(member, "relay") == 2 + member.log_file.read_text().count("role_hung role=relay")
             other.wait_for_epoch(remove_poison(cluster, {"type": "client.revoke", "name": name}))
 
 
