@@ -26,7 +26,8 @@ A change to a widely included header or a `.proto` file still misses both caches
 - **Shared clusters** were not built. A cluster starts in 1.4 s with 2.7 s of CPU, and tests that share one cannot be spread over the workers.
 - **All workers in one session.** Linux's autogroup shares the CPUs among sessions, and each node has its own. All workers and compilers
   together got the share of one node, so the proxies and daemons that run in a test's threads stalled for seconds, and `nice` changed nothing.
-  Tests of partitions and of pacing failed at a load of 200. Each worker now has its own session, and there are 24.
+  Tests of partitions and of pacing failed at a load of 200. Each worker now has its own session. With 24 workers, warm runs took 11:47 and 9:40, but the
+  clusters still saturated the machine and exposed races in four tests. There are now 16, which has not been timed.
 - **Relative paths broke the module's dependency files.** CMake resolved them against another directory, so every build linked the programs again,
   also while tests ran them.
 - **A background stage ignores SIGINT**, and its children inherit that. The script restores the default.
