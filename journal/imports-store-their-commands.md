@@ -46,11 +46,23 @@ with its applied prefix, until it ends. The wrong guess was that a correction al
 | Resume any closed checkpoint by its prefix | A completed file could never be applied again, and its repetition would silently do nothing |
 | **The checkpoint lists its incomplete files** | Chosen. It is written with the batch, and needs no further request or field |
 
-The field's 255 characters hold 31 digests, so the 32nd incomplete version of a file displaces the second. An edit of A after B
-has closed the checkpoint is a new import: no stored fact distinguishes it from the next version of the completed B.
+## An edit of A after B
 
-The module of 0.5 stores one text for each name. A resumed run ends with the text of the lines that it skipped, so the rerun of A
-asks instead of repeating them. The next import under that name replaces the text.
+No stored fact distinguishes an edit of A from the next version of the completed B. The second version took both for a new import,
+which overwrote later changes. The rule now has no exception: while a file of a checkpoint is incomplete, a file with one of its
+applied commands is never a new import.
+
+| Option | Why not |
+| --- | --- |
+| Always ask | Every correction would make the file's next version ask |
+| Apply the whole file if the common commands change nothing in a dry run | The race of 0.5: a change after the dry run is overwritten |
+| **Skip the common commands if dry runs give the same map with and without them, and ask otherwise** | Chosen. Both readings then agree, and nothing is applied twice |
+
+The field's 255 characters hold 31 digests. One marker stands for the files that do not fit, and only `checkpoint close` removes it,
+so those files follow the same rule. Another names B, whose exact repetition is a new import like that of any completed file.
+
+The module of 0.5 stores one text for each name, and no digests of commands. The text now says whether another file has completed the
+import. If so, every file with that name asks, also after the finalization, until `checkpoint close file:NAME`.
 
 ## What the dry run cannot do
 

@@ -3,18 +3,19 @@
 The cluster's checkpoint is the only state, so every machine makes the same plan, and a dry run makes it too.
 """
 
+import shlex
 import sys
 import time
 from typing import Any
 
-from clustermap import Client
+from clustermap import Client, NotFoundError
 from clustermapctl import output
 from clustermapctl.command_files import locate_errors, read_commands
 from clustermapctl.import_batches import Batch, ImportFile
 from clustermapctl.import_checkpoint import Checkpoint, CheckpointChangedError, find_checkpoint, format_import_id
 from clustermapctl.import_checkpoint import list_checkpoints, read_checkpoint
 from clustermapctl.import_preview import preview_import
-from clustermapctl.import_release_0_5 import LegacyCheckpoint
+from clustermapctl.import_release_0_5 import FILE_ID_PREFIX, LegacyCheckpoint
 from clustermapctl.import_state import DaemonInventory, list_created_records, list_missing_records
 from clustermapctl.operation import EXIT_MISSING_RECORDS, Invocation, UsageError
 from clustermapctl.values import MAX_BATCH_SIZE
@@ -41,7 +42,8 @@ def _open_checkpoint(client: Client, file: ImportFile, request_id: str | None) -
     if import_id and any(item["id"] == import_id for item in items or ()):
         return Checkpoint(client, file, import_id, read_checkpoint(client, import_id), is_named=True)
     legacy = LegacyCheckpoint(client, file, request_id)
-    if items is None or legacy.applied_digests or (request_id and legacy.is_ambiguous):
+    is_legacy_closed = any(item["id"] == format_import_id(legacy.id) for item in items or ())
+    if items is None or (not is_legacy_closed and (legacy.applied_digests or legacy.is_ambiguous)):
         return legacy
     if import_id:
         return Checkpoint(client, file, import_id, None, is_named=True)
@@ -50,9 +52,11 @@ def _open_checkpoint(client: Client, file: ImportFile, request_id: str | None) -
 
 def _plan_batches(invocation: Invocation, file: ImportFile, checkpoint: _AnyCheckpoint) -> list[Batch]:
     if isinstance(checkpoint, LegacyCheckpoint) and checkpoint.is_ambiguous:
+        close_command = f"clustermapctl checkpoint close {shlex.quote(checkpoint.id)}"
+        hint = "" if invocation.options.request_id else f", or run `{close_command}` after the finalization"
         raise UsageError(
             f"import {checkpoint.id} may have applied commands of this file, and release 0.5 has not recorded which; "
-            "remove those from the file, and pass a new --request-id"
+            f"remove those from the file, and pass a new --request-id{hint}"
         )
     inventory = DaemonInventory(invocation.client, [entry.command for entry in file.entries])
     return file.split_batches(checkpoint.applied_digests, invocation.options.batch_size, inventory.is_in_map)
@@ -142,7 +146,15 @@ def _apply_batches(
 
 
 def close_import(invocation: Invocation) -> Any:
-    item = read_checkpoint(invocation.client, format_import_id(invocation.options.id))
-    step = {"id": item["id"], "if_version": item["version"], "closed": True, "file_digest": "", "takes_over": True}
+    client, name = invocation.client, invocation.options.id
+    import_id = format_import_id(name)
+    try:
+        version = read_checkpoint(client, import_id)["version"]
+    except NotFoundError:
+        # A closed checkpoint with the same id overrides one of release 0.5.
+        if not name.startswith(FILE_ID_PREFIX) or list_checkpoints(client) is None:
+            raise
+        version = 0
+    step = {"id": import_id, "if_version": version, "closed": True, "file_digest": "", "takes_over": True}
     command: Any = {"type": "batch", "commands": [], "import": step}
-    return invocation.client.submit_command(command)
+    return client.submit_command(command)

@@ -66,7 +66,7 @@ class ImportFile:
         """Batches do not nest, so a batch in the file is sent alone. A command that `is_in_map` is not sent."""
         batches: list[Batch] = []
         text_length = 0
-        for index, entry, digests in self._iterate_pending_entries(applied_digests):
+        for index, entry, digests in self.iterate_pending_entries(applied_digests):
             length = MAX_BATCH_TEXT_LENGTH + 1 if entry.command["type"] == "batch" else entry.text_length
             text_length += length
             if not batches or len(batches[-1].digests) >= batch_size or text_length > MAX_BATCH_TEXT_LENGTH:
@@ -78,7 +78,7 @@ class ImportFile:
             batches[-1] = batches[-1]._replace(end_index=index + 1)
         return batches
 
-    def _iterate_pending_entries(self, applied_digests: list[str]) -> Iterator[tuple[int, Entry, list[str]]]:
+    def iterate_pending_entries(self, applied_digests: list[str]) -> Iterator[tuple[int, Entry, list[str]]]:
         """Each applied digest accounts for the first command that has it, so a line that the file repeats stays."""
         applied_counts = collections.Counter(applied_digests)
         digests = iter(self.digests)

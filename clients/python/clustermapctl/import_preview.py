@@ -1,20 +1,24 @@
 """The dry run of an import. The service previews one request, so the batches are merged into as few as it takes."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
-from clustermap import RejectedError
+from clustermap import Client, RefusedError, RejectedError
 from clustermapctl import output
-from clustermapctl.command_files import Entry, locate_errors
-from clustermapctl.import_batches import MAX_BATCH_TEXT_LENGTH, Batch, build_command
+from clustermapctl.command_files import Entry, flatten_commands, locate_errors
+from clustermapctl.import_batches import MAX_BATCH_TEXT_LENGTH, Batch, ImportFile, build_command
+from clustermapctl.import_state import DaemonInventory
 from clustermapctl.operation import Invocation
 from clustermapctl.record_names import LISTED_KINDS, format_record_name
 from clustermapctl.values import MAX_BATCH_SIZE
 
+# A preview lists only the published records, and these commands write others.
+_UNPUBLISHED_COMMAND_PREFIXES = ("backup.", "budget.", "token.")
 
-def _iterate_commands(batches: list[Batch]) -> Iterator[Entry]:
+
+def _iterate_commands(entries: Iterable[Entry]) -> Iterator[Entry]:
     """Yields each command of a batch in the file as an entry of its own."""
-    for entry in (entry for batch in batches for entry in batch.entries):
+    for entry in entries:
         commands = entry.command.get("commands")
         if entry.command["type"] != "batch" or not commands or entry.command.keys() - {"type", "commands", "force"}:
             yield entry
@@ -24,10 +28,10 @@ def _iterate_commands(batches: list[Batch]) -> Iterator[Entry]:
             yield Entry(entry.line_number, entry.text_length // len(commands), force | command)
 
 
-def _merge_batches(batches: list[Batch]) -> list[list[Entry]]:
+def _merge_entries(entries: Iterable[Entry]) -> list[list[Entry]]:
     requests: list[list[Entry]] = []
     text_length = 0
-    for entry in _iterate_commands(batches):
+    for entry in _iterate_commands(entries):
         length = MAX_BATCH_TEXT_LENGTH + 1 if entry.command["type"] == "batch" else entry.text_length
         text_length += length
         if not requests or len(requests[-1]) == MAX_BATCH_SIZE or text_length > MAX_BATCH_TEXT_LENGTH:
@@ -56,12 +60,49 @@ def _may_depend_on(error: RejectedError, entries: list[Entry], earlier_entries: 
     return any(names & _list_record_names(entry.command, True) for entry in earlier_entries)
 
 
+def _preview_changes(client: Client, entries: list[Entry]) -> list[Any] | None:
+    """Returns the keys and items that one request with `entries` would write, or None if no preview shows them all."""
+    commands = flatten_commands(entry.command for entry in entries)
+    if any(command["type"].startswith(_UNPUBLISHED_COMMAND_PREFIXES) for command in commands):
+        return None
+    try:
+        preview: Any = client.preview_command(build_command(entries, is_forced=True))
+    except (RefusedError, RejectedError):
+        return None
+    # A version is the index at which the preview ran.
+    changes = [(change["key"], change["item"] and change["item"] | {"version": 0}) for change in preview["changes"]]
+    return changes if len(changes) == preview["change_count"] else None
+
+
+def is_repetition_without_effect(client: Client, file: ImportFile, applied_digests: list[str]) -> bool:
+    """Whether dry runs prove that `file` gives the same map with and without its commands in `applied_digests`."""
+    pending_entries = {index: entry for index, entry, _ in file.iterate_pending_entries(applied_digests)}
+    applied_indexes = [index for index, entry in enumerate(file.entries) if pending_entries.get(index) != entry]
+    end_index = max(applied_indexes, default=-1) + 1
+    start_index = min(end_index, *pending_entries, len(file.entries))
+    inventory = DaemonInventory(client, [entry.command for entry in file.entries])
+
+    def list_requests(entries: Iterable[Entry]) -> list[list[Entry]]:
+        return _merge_entries(entry for entry in entries if not inventory.is_in_map(entry.command))
+
+    if any(_preview_changes(client, entries) != [] for entries in list_requests(file.entries[:start_index])):
+        return False
+    # From `start_index` on, an applied command may depend on a pending one, so both must be in one request.
+    whole_requests = list_requests(file.entries[start_index:end_index])
+    if len(whole_requests) != 1:
+        return not whole_requests
+    pending_requests = list_requests(entry for index, entry in pending_entries.items() if index < end_index)
+    changes = _preview_changes(client, whole_requests[0])
+    pending_changes = _preview_changes(client, pending_requests[0]) if pending_requests else []
+    return changes is not None and changes == pending_changes
+
+
 def preview_import(invocation: Invocation, batches: list[Batch]) -> Any:
     client, options = invocation.client, invocation.options
     previews: list[Any] = []
     earlier_entries: list[Entry] = []
     unverified_count = 0
-    for entries in _merge_batches(batches):
+    for entries in _merge_entries(entry for batch in batches for entry in batch.entries):
         with locate_errors(options.file, entries, applied_count=0):
             try:
                 previews.append(client.preview_command(build_command(entries, options.force)))

@@ -1,6 +1,7 @@
 """The checkpoint of an import that the module of release 0.5 applies or has begun. Only that release needs this file.
 
-Its text is "ID_DIGEST:ENTRY_COUNT:ENTRIES_DIGEST", for the leading entries that are applied.
+Its text is "ID_DIGEST:ENTRY_COUNT:ENTRIES_DIGEST", for the leading entries that are applied. Without --request-id,
+the id is the name of the file, and a fourth part is the digest of the only file that has run, or a state from below.
 """
 
 import contextlib
@@ -14,8 +15,13 @@ from clustermapctl.import_batches import Batch, ImportFile, build_command
 from clustermapctl.import_checkpoint import CheckpointChangedError
 
 _DIGEST_LENGTH = 24
-# Follows the text after the last batch of an import without --request-id, whose id is the name of its file.
-_COMPLETION_SUFFIX = ":complete"
+FILE_ID_PREFIX = "file:"
+# Every file that has run has reached its end.
+_COMPLETE = "complete"
+# A file has reached its end, and another has not. Any file with that name may be an edit of the other one.
+_SUPERSEDED = "superseded"
+# Replaces the digest while several files have run and none has reached its end.
+_SEVERAL_FILES = "several"
 
 
 class LegacyCheckpoint:
@@ -25,28 +31,29 @@ class LegacyCheckpoint:
         self._client = client
         self._file = file
         self._request_id = request_id
-        self.id = request_id or f"file:{file.source}"
+        self.id = request_id or FILE_ID_PREFIX + file.source
         self.first_log_index = 0
         self._hash, self._hashed_count = hashlib.sha256(encode_body(self.id)), 0
         self._name = self._hash.hexdigest()[:_DIGEST_LENGTH]
         self._text = self._read_text()
-        is_complete = self._text.endswith(_COMPLETION_SUFFIX)
-        count_text = self._text.split(":")[1] if self._text else ""
+        _, count_text, _, state = (self._text.split(":") + [""] * 4)[:4]
+        is_complete = state == _COMPLETE
         count = min(int(count_text), len(file.entries)) if count_text.isdecimal() else 0
-        is_prefix = self._text.removesuffix(_COMPLETION_SUFFIX) == self._format_text(count)
+        is_prefix = self._text.startswith(self._format_text(count))
         # The file may be an edited one, or the repetition of one whose last response was lost.
-        self.is_ambiguous = bool(self._text) and is_prefix == is_complete
-        applied_entries = file.entries[:count] if is_prefix and not is_complete else []
-        self._resumed_count = len(applied_entries)
+        self.is_ambiguous = state == _SUPERSEDED or (bool(self._text) and is_prefix == is_complete)
+        self._is_only_file = state in ("", _COMPLETE, file.file_digest)
+        applied_entries = file.entries[:count] if is_prefix and not self.is_ambiguous else []
         self.applied_digests = file.digests[:len(list(flatten_commands(entry.command for entry in applied_entries)))]
 
     def submit_batch(self, batch: Batch, is_forced: bool) -> Any:
         if not batch.entries:
             return {"epoch": self._client.get_status()["epoch"]}
-        is_last = batch.end_index == len(self._file.entries) and not self._request_id
-        # Another file may have applied the resumed entries. With their text, its rerun is ambiguous instead of new.
-        count = self._resumed_count if is_last and self._resumed_count else batch.end_index
-        fields = {"checkpoint": self._format_text(count) + _COMPLETION_SUFFIX * is_last}
+        if batch.end_index == len(self._file.entries):
+            state = _COMPLETE if self._is_only_file else _SUPERSEDED
+        else:
+            state = self._file.file_digest if self._is_only_file else _SEVERAL_FILES
+        fields = {"checkpoint": self._format_text(batch.end_index) + ("" if self._request_id else f":{state}")}
         fields |= {"if_checkpoint": self._text} if self._text else {}
         try:
             result = self._client.submit_command(build_command(batch.entries, is_forced) | fields)

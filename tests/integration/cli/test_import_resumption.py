@@ -29,8 +29,9 @@ def ctl(open_cluster):
 @pytest.fixture(autouse=True)
 def close_imports(ctl):
     yield
-    for item in ctl.get_json("checkpoint list --closed false")["items"]:
-        ctl.run_command(f"checkpoint close {item['id']}")
+    for item in ctl.get_json("checkpoint list")["items"]:
+        if not item["closed"] or item["file_digest"]:
+            ctl.run_command(f"checkpoint close {item['id']}")
 
 
 @pytest.fixture
@@ -291,9 +292,55 @@ def test_original_file_resumes_after_more_corrections_than_the_checkpoint_lists(
         write_commands(tmp_path, commands[:count])
         run_import_with_interruption(ctl, monkeypatch, command, 1)
     ctl.run_command(f"import {write_commands(tmp_path, commands)}")
-    # The checkpoint listed the first file and the latest 30, which have 6 to 35 commands.
     for count in (2, 6, 34):
         assert ctl.get_json(f"import {write_commands(tmp_path, commands[:count])}")["resumed_count"] == count
+    for count in range(7, 34):
+        assert ctl.get_json(f"import {write_commands(tmp_path, commands[:count])}")["resumed_count"] == count
+    # Every listed file is complete now, and the file with 3 commands is neither listed nor complete.
+    overwrite_attributes(ctl, prefix, 35)
+    assert "--request-id" in ctl.run_command(f"import {write_commands(tmp_path, commands[:3])}", 2).stderr
+    assert set(list_values(ctl, prefix)) == {"later"}
+
+
+def complete_import_with_another_file(ctl, directory, applied_commands, other_commands):
+    """Returns the id of the import."""
+    path = write_commands(directory, [*applied_commands, UNSAFE_COMMAND])
+    ctl.run_command(f"import {path} --batch-size {len(applied_commands)}", 4)
+    return ctl.get_json(f"import {write_commands(directory, [*applied_commands, *other_commands])}")["request_id"]
+
+
+@pytest.mark.parametrize("edit_index", [0, 1, 3])
+def test_edit_of_a_file_whose_import_another_has_completed_reverts_no_later_change(ctl, tmp_path, prefix, edit_index):
+    commands = make_attributes(prefix, 3)
+    import_id = complete_import_with_another_file(ctl, tmp_path, commands, make_attributes(f"{prefix}-other", 1))
+    overwrite_attributes(ctl, prefix, 3)
+    commands.insert(edit_index, make_attributes(f"{prefix}-edit", 1)[0])
+    path = write_commands(tmp_path, commands)
+    assert f"--request-id {import_id}" in ctl.run_command(f"import {path}", 2).stderr
+    assert ctl.get_json(f"import {path} --request-id {import_id}")["resumed_count"] == 3
+    assert list_values(ctl, prefix) == ["later"] * 3
+    assert list_values(ctl, f"{prefix}-edit") == ["imported"]
+
+
+@pytest.mark.parametrize("edit_index", [0, 1, 3])
+def test_next_version_of_a_corrected_file_needs_no_id_if_its_applied_lines_have_no_effect(
+    ctl, tmp_path, prefix, edit_index
+):
+    commands = make_attributes(prefix, 3)
+    complete_import_with_another_file(ctl, tmp_path, commands[:2], commands[2:])
+    commands.insert(edit_index, make_attributes(f"{prefix}-edit", 1)[0])
+    assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 3
+    assert list_values(ctl, f"{prefix}-edit") == ["imported"]
+
+
+def test_applied_line_that_overwrites_a_new_line_is_not_skipped_without_an_id(ctl, tmp_path, prefix):
+    commands = make_attributes(prefix, 2)
+    import_id = complete_import_with_another_file(ctl, tmp_path, commands[:1], commands[1:])
+    path = write_commands(tmp_path, [*make_attributes(prefix, 1, "new"), *commands])
+    ctl.run_command(f"import {path}", 2)
+    ctl.run_command(f"checkpoint close {import_id}")
+    assert ctl.get_json(f"import {path}")["resumed_count"] == 0
+    assert list_values(ctl, prefix) == ["imported"] * 2
 
 
 @pytest.mark.parametrize("common_index", [0, 1])
@@ -508,8 +555,36 @@ def test_import_that_release_0_5_has_begun_is_resumed(create_cluster, tmp_path, 
         ctl.run_command("upgrade finalize --yes")
     assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 2
     assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
-    ctl.run_command(f"import {write_commands(tmp_path, make_attributes(prefix, 3, 'next'))}")
+    # The first file is incomplete, and this one may be its edit.
+    path = write_commands(tmp_path, [*make_attributes(prefix, 1, "next"), *commands[1:]])
+    assert "--request-id" in ctl.run_command(f"import {path}", 2).stderr
+    assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
+    path = write_commands(tmp_path, make_attributes(prefix, 3, "next"))
+    ctl.run_command(f"checkpoint close file:{path.name}", 0 if is_finalized else 7)
+    ctl.run_command(f"import {path}" if is_finalized else f"import {path} --request-id next")
     assert list_values(ctl, prefix) == ["next"] * 3
+
+
+@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+def test_edit_after_the_finalization_repeats_no_line_that_release_0_5_has_applied(create_cluster, tmp_path, prefix):
+    cluster = create_cluster(member_count=1, start=False)
+    member, ctl = cluster.members[0], Clustermapctl(cluster)
+    program, member.program = member.program, f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd"
+    cluster.start()
+    # A file that completes its own import leaves the name free for the next one.
+    path = write_commands(tmp_path, [*make_attributes(prefix, 1, "first"), UNSAFE_COMMAND])
+    ctl.run_command(f"import {path} --batch-size 1", 4)
+    assert ctl.get_json(f"import {path} --force")["resumed_count"] == 1
+    ctl.run_command(f"blocklist remove {UNSAFE_COMMAND['address']}")
+    commands = make_attributes(prefix, 2)
+    ctl.run_command(f"import {write_commands(tmp_path, [*commands, UNSAFE_COMMAND])} --batch-size 2", 4)
+    overwrite_attributes(ctl, prefix, 2)
+    member.kill()
+    member.program = program
+    cluster.start()
+    ctl.run_command("upgrade finalize --yes")
+    assert "--request-id" in ctl.run_command(f"import {write_commands(tmp_path, commands[1:])}", 2).stderr
+    assert list_values(ctl, prefix) == ["later"] * 2
 
 
 @pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
