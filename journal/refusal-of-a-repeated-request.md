@@ -19,7 +19,19 @@ The rule that this broke: an answer describes one attempt, but the caller asks a
 | A field `final` | Chosen. A program that ignores it sees no change |
 
 A refusal is final only if the member generated the id. The Python client overrides that for an id that it generated
-itself, because it has then made every attempt.
+itself, if it has made every attempt.
+
+## A proxy in front of the Python client
+
+The client first assumed that it had, which is false behind a proxy that terminates TLS and repeats requests. It inferred a
+fact that nobody had stated: that the connection ends at the member.
+
+| Option | Result |
+| --- | --- |
+| Never override `final` | `RefusedError` and `UnavailableError` would no longer say that nothing has changed, also without a proxy |
+| Cancel after every refusal | A typo would cost a commit, and every write without quorum would be unknown |
+| Compare addresses or certificates | NAT changes the address, and a proxy may have a member's certificate |
+| Compare the TLS channel binding, and cancel only if it differs | Chosen. Direct connections behave as before |
 
 ## Wrong guesses
 

@@ -9,13 +9,18 @@ import threading
 
 @contextlib.contextmanager
 def serve_responses(cluster, respond):
-    """Yields a peer address. `respond(request_id, body)` returns (status, document), or None to disconnect."""
+    """Yields a peer address. `respond(request_id, body)` returns (status, document), or None to disconnect.
+
+    A third element has the response's headers.
+    """
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             if response := respond(self.headers["Idempotency-Key"], body):
                 self.send_response(response[0])
+                for name, value in dict(*response[2:]).items():
+                    self.send_header(name, value)
                 self.end_headers()
                 self.wfile.write(json.dumps(response[1]).encode())
 

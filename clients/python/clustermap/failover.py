@@ -1,10 +1,12 @@
 """Retries a request across members and classifies its outcome."""
 
+import contextlib
 import functools
 import http.client
 import queue
 import time
 from typing import Any
+from urllib.parse import quote
 
 from clustermap import errors, workers
 from clustermap.gateway_connection import PROBE_INTERVAL_S, AttemptError, Gateway, Request
@@ -21,6 +23,7 @@ _MAX_RETRY_DELAY_S = 1.0
 _FALLBACK_DELAY_S = 3.0
 _HTTP_GONE = 410
 _HTTP_UNAVAILABLE = 503
+_PROXIED_CAUSE = "a proxy that terminates TLS may have repeated the request, and one attempt failed"
 _RETRYABLE_STATUSES = {408, 429, 502, 503, 504}
 _FINAL_ERRORS_BY_CODE = {"barrier_timeout": errors.BarrierTimeoutError, "fault_rate_limited": errors.RefusedError}
 _ERRORS_BY_STATUS = {404: errors.NotFoundError, 409: errors.RejectedError, 410: errors.NotFoundError}
@@ -76,7 +79,21 @@ class Failover:
             return max(self._fallback_responses, key=_rank_fallback)
         if response is None:
             raise self._make_error(self._error_code, self._describe_causes())
+        if self._is_write and not self._may_be_retry and response[1].get("proxied") and not _is_recorded(response):
+            return self._cancel_request(response)
         return response
+
+    def _cancel_request(self, refusal: Response) -> Response:
+        """Returns the result of an attempt that a proxy has made, or else `refusal`, which is final once cancelled."""
+        request_id = self._request.request_id or ""
+        request = Request("POST", f"/v1/commands/{quote(request_id, safe='')}/cancel", b"", request_id)
+        with contextlib.suppress(errors.UnknownOutcomeError):
+            response = Failover(request, self._members, self._deadline - time.monotonic(), True, True).find_response()
+            if _is_recorded(response):
+                self._may_be_committed = False
+                is_cancelled = response[0] != 200 and response[1]["error"]["code"] == "cancelled"
+                return refusal if is_cancelled else response
+        return refusal
 
     def _try_members(self) -> Response | None:
         gateways = self._members.order_gateways(self._is_write)
@@ -105,9 +122,10 @@ class Failover:
             return
         code = body["error"]["code"]
         if self._may_be_committed and body.get("status") != "rejected":
-            raise self._make_error(code, f"an attempt has no result, and the retry failed: {body['error']['message']}")
+            cause = _PROXIED_CAUSE if body.get("proxied") else "an attempt has no result, and the retry failed"
+            raise self._make_error(code, f"{cause}: {body['error']['message']}")
         if body.get("status") == "refused":
-            # Only this client knows whether it has made every attempt with the request id.
+            # Only this client knows whether every attempt with the request id is refused or cancelled.
             raise errors.RefusedError(body | {"final": not self._may_be_retry})
         raise _FINAL_ERRORS_BY_CODE.get(code, _ERRORS_BY_STATUS.get(status, errors.RefusedError))(body)
 
@@ -176,6 +194,9 @@ class Failover:
         status, body = outcome
         if self._is_write and status != 200 and body.get("status") not in ("refused", "rejected"):
             self._may_be_committed |= status >= 500 and status != _HTTP_UNAVAILABLE
+        if self._is_write and not _is_recorded(outcome):
+            # A proxy may have sent the request more than once, and the response describes only one of those attempts.
+            self._may_be_committed |= body.get("proxied", False)
         if status in _RETRYABLE_STATUSES and body["error"]["code"] not in _FINAL_ERRORS_BY_CODE:
             self._error_code, self._causes[gateway] = body["error"]["code"], body["error"]["message"]
             self._is_retryable = True

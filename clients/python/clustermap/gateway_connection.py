@@ -99,6 +99,15 @@ def _check_request_id(request: Request, status: int, body: Any) -> None:
         raise ValueError(f"the response has request_id {actual_id!r}, expected {expected_id!r}")
 
 
+def _is_proxied(response: http.client.HTTPResponse, body: Any, channel_binding: bytes | None) -> bool:
+    """Whether the member has sent an error on another TLS connection than that with `channel_binding`."""
+    member_binding = response.getheader("Clustermap-Channel-Binding")
+    if member_binding is None:
+        # Release 0.5 sends neither the header nor `final`. With `final`, a proxy has removed the header.
+        return "final" in body
+    return channel_binding is None or member_binding != channel_binding.hex()
+
+
 class Gateway:
     """The REST endpoint of the member at `peer_address`, with a pool of idle connections. Thread-safe."""
 
@@ -149,7 +158,10 @@ class Gateway:
     def send_request(
         self, connection: http.client.HTTPSConnection, request: Request, response_timeout_s: float
     ) -> tuple[int, Any]:
-        """Returns the HTTP status and the decoded body, or raises AttemptError."""
+        """Returns the HTTP status and the decoded body, or raises AttemptError.
+
+        The body of a write's error gets `proxied` if a proxy has terminated TLS.
+        """
         headers = dict(self._headers)
         if request.request_id is not None:
             headers["Idempotency-Key"] = request.request_id
@@ -160,10 +172,13 @@ class Gateway:
         try:
             self._trust.check_server(connection.sock)
             connection.sock.settimeout(response_timeout_s)
+            channel_binding = connection.sock.get_channel_binding()
             connection.request(request.method, request.target, request.body, headers)
             response = connection.getresponse()
             body = _read_body(request, response)
             _check_request_id(request, response.status, body)
+            if request.request_id and response.status != 200 and _is_proxied(response, body, channel_binding):
+                body["proxied"] = True
             self._last_response_time = time.monotonic()
             self.member_id = int(response.getheader("Clustermap-Member", 0)) or None
             self.leader_id = int(response.getheader("Clustermap-Leader", 0)) or None

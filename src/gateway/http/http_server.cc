@@ -17,6 +17,7 @@
 #include <boost/beast/http.hpp>
 #include <list>
 
+#include "base/encoding.h"
 #include "gateway/http/buffer_budget.h"
 #include "gateway/responses.h"
 #include "net/connection.h"
@@ -113,6 +114,16 @@ bool has_unambiguous_length(const http::request<http::string_body>& request) {
   return field_count == 0 ||
          (field_count == 1 && boost::beast::iequals(request[http::field::transfer_encoding], "chunked") &&
           request.version() >= 11 && request.count(http::field::content_length) == 0);
+}
+
+// A client compares the value with that of its own connection. They differ if a proxy terminates TLS, and such a proxy
+// may have sent the request more than once. The value is the Finished message that Python's `ssl` gives as
+// `tls-unique`.
+std::string make_channel_binding_header(const SSL* connection) {
+  std::array<char, EVP_MAX_MD_SIZE> finished{};
+  const auto get_finished = SSL_session_reused(connection) != 0 ? SSL_get_finished : SSL_get_peer_finished;
+  const size_t size = std::min(get_finished(connection, finished.data(), finished.size()), finished.size());
+  return fmt::format("Clustermap-Channel-Binding: {}\r\n", encode_hex(std::string_view(finished.data(), size)));
 }
 
 // One connection. Its pending operation or its unanswered request owns it.
@@ -305,8 +316,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     is_chunked_ = response.read_body_part && parser_->get().version() >= 11;
     keep_alive_ = keep_alive && (is_chunked_ || !response.read_body_part);
     if (has_body) read_body_part_ = response.read_body_part;
-    write_output(serialize_response(response, server_->handlers.get_common_headers(), keep_alive_,
-                                    has_body ? response.body : std::string_view(), is_chunked_));
+    std::string headers = server_->handlers.get_common_headers();
+    if (response.status >= 400) headers += make_channel_binding_header(stream_.native_handle());
+    write_output(
+        serialize_response(response, headers, keep_alive_, has_body ? response.body : std::string_view(), is_chunked_));
     server_->handlers.on_response(*exchange_, response.status, duration);
   }
 
