@@ -4,7 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
-from api import cli, openapi, python_types, reference
+from api import cli, go_types, openapi, python_types, reference
 from api.declarations import Json, format_path
 from api.formatting import NOTICE, format_json
 
@@ -38,6 +38,7 @@ def generate_files(describe_module: str | Path) -> dict[Path, str]:
     gateway = json.loads((REPOSITORY_DIRECTORY / "tools/api/gateway.json").read_text())
     document = openapi.generate_document(module, gateway)
     commands, responses = python_types.generate_modules(document["components"]["schemas"])
+    go_types_text, go_routes_text = go_types.generate_sources(document)
     texts = {
         "src/gateway/assets/openapi.json": format_json(document) + "\n",
         "src/gateway/routes/module_routes.inc": _generate_route_list(module),
@@ -45,6 +46,8 @@ def generate_files(describe_module: str | Path) -> dict[Path, str]:
         "clients/python/clustermap/commands.py": commands,
         "clients/python/clustermap/responses.py": responses,
         "clients/python/clustermapctl/declarations.json": format_json(cli.generate_table(module)) + "\n",
+        "clients/go/types.go": go_types_text,
+        "clients/go/routes.go": go_routes_text,
         "docs/command-reference.md": reference.generate_page(module),
     }
     return {REPOSITORY_DIRECTORY / name: text for name, text in texts.items()}

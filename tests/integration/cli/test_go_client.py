@@ -1,0 +1,67 @@
+"""The Go client: its tests on mock members, and those of clients/go/cluster_test.go on a real cluster."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, wait_until
+
+GO = REPOSITORY_DIRECTORY / "scripts/go"
+
+
+@pytest.fixture(scope="module")
+def test_program(tmp_path_factory):
+    program = tmp_path_factory.mktemp("go") / "client.test"
+    subprocess.run([GO, "test", "-c", "-race", "-tags", "cluster", "-o", program], check=True)
+    return program
+
+
+@pytest.fixture
+def start_go_test(test_program, cluster, public_key):
+    environment = os.environ | {"CLUSTERMAP_CONFIG": str(cluster.client_config_file), "TEST_PUBLIC_KEY": public_key}
+    processes = []
+
+    def start_test(name):
+        command = [test_program, "-test.v", "-test.run", f"^{name}$"]
+        processes.append(subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        return processes[-1]
+
+    yield start_test
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def assert_passes(process):
+    output = process.communicate()[0].decode()
+    assert process.returncode == 0 and "--- PASS" in output, output
+
+
+def test_go_tests_on_mock_members_pass():
+    subprocess.run([GO, "test", "-race", "-count=1", "./..."], check=True)
+
+
+def test_each_outcome_of_a_command_has_its_class(start_go_test):
+    assert_passes(start_go_test("TestClusterOutcomes"))
+
+
+def test_writes_apply_once_and_are_watched_once_while_leaders_fail(cluster, start_go_test):
+    process = start_go_test("TestClusterWritesAndWatchUnderFaults")
+
+    def wait_for_writes(excluded_member=None):
+        member = next(member for member in cluster.members if member is not excluded_member)
+        first_epoch = member.get_status()["epoch"]
+        wait_until(lambda: process.poll() is not None or member.get_status()["epoch"] > first_epoch + 30, "30 epochs")
+
+    wait_for_writes()
+    leader = cluster.wait_for_leader()
+    leader.kill()
+    wait_for_writes(leader)
+    leader = cluster.start()
+    leader.send_signal(signal.SIGSTOP)
+    wait_for_writes(leader)
+    leader.send_signal(signal.SIGCONT)
+    wait_for_writes(leader)
+    assert_passes(process)
