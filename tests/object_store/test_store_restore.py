@@ -6,7 +6,8 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
-from object_store.restores import restore_map, resume_io, save_backup
+from object_store.fencing_support import cut_off_from_map, write_until_acknowledged
+from object_store.restores import restore_map, resume_io, save_backup, wait_for_restored_map
 from object_store.store import POOL_NAME, Client, Daemon, Store
 
 
@@ -43,10 +44,33 @@ def test_pgs_wait_after_a_restore_until_a_down_daemon_is_marked_lost(store):
     stop_daemons(store, store.daemons[:1])
     store.apply_command("daemon.mark_out", id=0, force=True)
     resume_io(store)
+    wait_for_restored_map(store)
     store.wait_for_blocked_pg("it needs all but 0 of the daemons [0]")
     store.apply_command("daemon.mark_lost", id=0, force=True)
     assert [store.client.read_object(name) for name in store.names] == values
     store.client.write_object("object0")
+    store.check_history()
+
+
+def test_primary_without_the_restored_map_serves_the_latest_value_and_its_writes_are_kept(store):
+    store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+    store.apply_command("override.set", pool=POOL_NAME, pg=0, daemons=[2, 4, 6])
+    store.wait_until_clean()
+    backup_file = save_backup(store)
+    value, primary = store.client.write_object("object0"), store.daemons[2]
+    store.daemons[0].kill()
+    with cut_off_from_map(store.daemons[1:]):
+        restore_map(store, backup_file)
+        stop_daemons(store, store.daemons[:1])
+        store.apply_command("daemon.mark_out", id=0, force=True)
+        resume_io(store)
+        assert wait_until(lambda: primary.read_object("object0").get("result"), "a read") == {"value": value}
+        write_until_acknowledged(primary, "outdated")
+        value = store.operations[-1].value
+    wait_for_restored_map(store)
+    store.wait_for_blocked_pg("it needs all but 0 of the daemons [0]")
+    store.apply_command("daemon.mark_lost", id=0, force=True)
+    assert store.client.read_object("object0") == value
     store.check_history()
 
 
