@@ -152,7 +152,7 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
     return {};
   }
   if (event.has_agent_admission()) admission_events_[link.get_id()] = event;
-  if (event.has_agent_admission() || event.has_revocations()) {
+  if (event.has_agent_admission() || event.has_revocations() || event.has_withheld_revocations()) {
     effects_.emplace_back(effect::DeliverEvent{std::move(event)});
     return {};
   }

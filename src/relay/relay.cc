@@ -76,11 +76,11 @@ class Relay final : public feed::PublisherHost {
       return Error{ErrorCode::kUnauthenticated, fmt::format("relay_name is {:?}, but the TLS certificate is for {:?}",
                                                             relay.identity.name, peer.name)};
     }
-    return tls_context_.check_peer(peer, &upstream_->get_state().records);
+    return check_revocations(peer);
   }
 
   Status check_own_certificate() override {
-    return tls_context_.check_peer(net::PeerIdentity(tls_context_.get_own_identity()), &upstream_->get_state().records);
+    return check_revocations(net::PeerIdentity(tls_context_.get_own_identity()));
   }
 
   std::string get_certificate_key() override { return tls_context_.get_own_identity().key_sha256; }
@@ -97,6 +97,11 @@ class Relay final : public feed::PublisherHost {
   }
 
  private:
+  Status check_revocations(const net::PeerIdentity& peer) {
+    const Status status = tls_context_.check_peer(peer, &upstream_->get_state().records);
+    return status ? net::check_revocations(peer, &publisher_.get_withheld_revocations(), {}) : status;
+  }
+
   // Empty on a member.
   std::string get_relay_name() {
     const std::string& name = tls_context_.get_own_identity().name;

@@ -6,6 +6,7 @@
 
 #include "canary/past_states.h"
 #include "feed/notice_age.h"
+#include "protocol/revocations.h"
 
 namespace clustermap::relay {
 namespace {
@@ -23,16 +24,14 @@ ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config,
       gate_({.on_snapshot = [this] { publisher_.handle_snapshot(); },
              .on_delta = std::bind_front(&feed::Publisher::handle_delta, &publisher),
              .on_gap = std::bind_front(&feed::Publisher::handle_gap, &publisher)}),
-      replica_(
-          loop, config, pb::ROLE_RELAY, kPublishedSections,
-          {.on_snapshot = [this] { gate_.add_epoch(replica_.get_state(), nullptr, replica_.get_confirmation_time()); },
-           .on_update =
-               [this](const pb::StateUpdate& update) {
-                 if (!update.has_delta()) return;
-                 gate_.add_epoch(replica_.get_state(), &update.delta(), replica_.get_confirmation_time());
-               },
-           .on_status = std::bind_front(&ReplicaUpstream::handle_status, this),
-           .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
+      replica_(loop, config, pb::ROLE_RELAY, kPublishedSections,
+               {.on_snapshot = [this] { add_epoch(nullptr); },
+                .on_update =
+                    [this](const pb::StateUpdate& update) {
+                      if (update.has_delta()) add_epoch(&update.delta());
+                    },
+                .on_status = std::bind_front(&ReplicaUpstream::handle_status, this),
+                .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
       instances_(loop, replica_),
       barrier_timer_(loop),
       notice_timer_(loop) {
@@ -43,6 +42,13 @@ ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config,
   CanaryGate::Verdict verdict;
   verdict.set_epoch(UINT64_MAX);
   gate_.handle_verdict(verdict);
+}
+
+void ReplicaUpstream::add_epoch(const pb::EpochDelta* delta) {
+  gate_.add_epoch(replica_.get_state(), delta, replica_.get_confirmation_time());
+  const auto is_revocation = [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); };
+  if (get_withheld_state() != nullptr && (delta == nullptr || std::ranges::any_of(delta->writes(), is_revocation)))
+    publisher_.handle_withheld_revocations(encode_revocations(*get_withheld_state()));
 }
 
 bool ReplicaUpstream::is_stale() const {

@@ -44,6 +44,8 @@ class ReplicaUpstream final : public feed::Upstream {
     pb::RoutedMessage::Address gateway;
   };
 
+  // `delta` is null for a snapshot.
+  void add_epoch(const pb::EpochDelta* delta);
   void start_agent_query(const pb::RoutedMessage::Address& gateway, const pb::RelayQuery& query);
   void report_instance(const feed::Identity& identity);
   void handle_status();

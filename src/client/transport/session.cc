@@ -8,6 +8,7 @@
 #include "client/transport/session_link.h"
 #include "feed/notice_age.h"
 #include "feed/position_table.h"
+#include "feed/withheld_revocations.h"
 #include "net/ed25519.h"
 #include "protocol/revocations.h"
 #include "protocol/subscriber_handshake.h"
@@ -81,6 +82,7 @@ class Session::Implementation final : public LinkOwner {
 
   // The requests for confirmations make this run at least every 2 s.
   void handle_timer() override {
+    if (epoch_) withheld_revocations_.remove_through_epoch(epoch_->state.epoch);
     for (const auto& link : links_) {
       if (const Status status = link->check_relay(); !status) return handle_close(link->get_id(), status.error());
     }
@@ -96,6 +98,8 @@ class Session::Implementation final : public LinkOwner {
     if (!epoch_ || lacks_revocations(group_.sections)) return listener_.get_revocations();
     return &epoch_->state.records;
   }
+
+  const RecordReader& get_withheld_revocations() const override { return withheld_revocations_.get_records(); }
 
  private:
   friend class Session;
@@ -187,6 +191,8 @@ class Session::Implementation final : public LinkOwner {
       for (auto& part : report_positions(effect.event.report_positions())) subscriber_.send_request(std::move(part));
       return;
     }
+    if (effect.event.has_withheld_revocations())
+      withheld_revocations_.add_revocations(effect.event.withheld_revocations(), epoch_ ? epoch_->state : EpochState());
     if (!effect.event.has_history_page()) return listener_.handle_relay_event(effect.event);
     listener_.handle_history_page(effect.event.history_page());
   }
@@ -218,6 +224,7 @@ class Session::Implementation final : public LinkOwner {
 
   feed::SubscriberStatus status_;
   absl::InlinedVector<std::unique_ptr<RelayLink>, 2> links_;
+  feed::WithheldRevocations withheld_revocations_;
   std::optional<net::SigningKey> key_;
   std::optional<net::SocketAddress> source_;
   bool is_daemon_;

@@ -60,7 +60,8 @@ void RelayLink::close_link() {
 Status RelayLink::check_relay() const {
   if (!socket_ || !socket_->is_established()) return {};
   if (Status status = group_.tls_context.check_deny_list(); !status) return status;
-  const Status status = group_.tls_context.check_peer(socket_->get_peer(), owner_.get_records());
+  Status status = group_.tls_context.check_peer(socket_->get_peer(), owner_.get_records());
+  if (status) status = net::check_revocations(socket_->get_peer(), &owner_.get_withheld_revocations(), {});
   // The code `revoked` would mean that the subscriber is.
   return status ? owner_.check_certificate(id_, socket_->get_peer().name)
                 : Error{ErrorCode::kTlsError, status.error().message};

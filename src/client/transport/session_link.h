@@ -28,6 +28,7 @@ class LinkOwner {
   virtual Status check_certificate(feed::LinkId link_id, std::string_view certificate_name) = 0;
   // Those of the held epoch, or nullptr.
   virtual const RecordReader* get_records() const = 0;
+  virtual const RecordReader& get_withheld_revocations() const = 0;
 };
 
 struct SessionGroup::State {

@@ -81,6 +81,7 @@ struct Downstream {
   bool accepts_compression = false;
   bool accepts_suffix_reuse = false;
   bool accepts_merged_delta = false;
+  bool accepts_revocations = false;
   bool needs_revocations = false;
   bool is_blocked = false;  // Set by the host while the transport has not accepted all of the last write.
   bool was_told_cannot_confirm = false;

@@ -48,6 +48,7 @@ Result<pb::SubscriberHello> authenticate_hello(const PublisherContext& context, 
   downstream.accepts_compression = hello.accepts_compression();
   downstream.accepts_suffix_reuse = hello.accepts_suffix_reuse();
   downstream.accepts_merged_delta = hello.accepts_merged_delta();
+  downstream.accepts_revocations = hello.accepts_revocations();
   downstream.needs_revocations = hello.accepts_revocations() && lacks_revocations(downstream.sections);
   downstream.delivery.is_reported = hello.reports_delivery();
   if (hello.release().size() <= kMaxReleaseBytes) downstream.delivery.release = hello.release();

@@ -192,6 +192,8 @@ Status Publisher::admit_downstream(Downstream& downstream) {
     downstream.control_frames.push_back(encode_event(event));
   }
   if (downstream.needs_revocations) downstream.control_frames.push_back(make_revocations());
+  if (downstream.accepts_revocations && !withheld_revocations_.is_empty())
+    downstream.control_frames.push_back(make_withheld_revocations());
   accept_request(downstream);
   return {};
 }
@@ -413,6 +415,7 @@ void Publisher::restart_history(bool loads_history) {
     if (hash != nullptr) set_cursor(*downstream, downstream->sent_epoch, *hash);
   }
   const EpochState& state = context_.upstream.get_state();
+  withheld_revocations_.remove_through_epoch(state.epoch);
   history_.reset_to_epoch(state.epoch, state.hash);
   newest_records_ = state.records;
   distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time());
@@ -428,6 +431,7 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   const EpochState& state = context_.upstream.get_state();
   if (!history_.append_delta(delta, state.digests, &newest_records_)) return handle_snapshot();
   newest_records_ = state.records;
+  withheld_revocations_.remove_through_epoch(state.epoch);
   frames_.record_epoch();
   distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time(), delta.ByteSizeLong());
   distributor_.start_round();

@@ -9,6 +9,7 @@
 #include "feed/publisher/past_epoch_service.h"
 #include "feed/publisher/position_collector.h"
 #include "feed/publisher/session_table.h"
+#include "feed/withheld_revocations.h"
 #include "protocol/relay_probe.h"
 
 namespace clustermap::feed {
@@ -49,6 +50,8 @@ class Publisher {
   void handle_gap(const pb::EpochDelta* merged_delta);
   // Upstream::get_state() now includes `delta`.
   void handle_delta(const pb::EpochDelta& delta);
+  // `revocations` are of an epoch that may be later than Upstream::get_state(). They apply at once, here and below.
+  void handle_withheld_revocations(const pb::Revocations& revocations);
   // The confirmation time or the staleness may have changed.
   void handle_upstream_status() { distributor_.update_freshness(); }
   // While the upstream refuses this publisher as revoked, it serves no one.
@@ -60,8 +63,10 @@ class Publisher {
   // Upstream::report_held_epoch().
   void poll_barrier(EpochNumber epoch, const std::function<void(const SessionRecord&)>& on_confirmed);
   void request_beacon(DaemonId daemon_id);
-  // The host counts its timeouts here.
   const RecordReader& get_records() const { return context_.get_records(); }
+  // The host checks each certificate against these too.
+  const RecordReader& get_withheld_revocations() const { return withheld_revocations_.get_records(); }
+  // The host counts its timeouts here.
   Counters& get_counters() { return context_.counters; }
   const SessionTable& get_sessions() const { return sessions_; }
   // Of the whole subtree.
@@ -112,6 +117,7 @@ class Publisher {
   bool is_known(const Downstream& downstream) const;
   Frame make_revocations() const;
   void send_revocations();
+  Frame make_withheld_revocations() const;
   Frame make_feed_path() const;
   void send_feed_paths();
   void update_own_issuer_key();
@@ -145,6 +151,7 @@ class Publisher {
   std::set<DownstreamId> unverified_ids_;  // Of the downstreams whose cached epoch was newer than the history.
   std::map<std::string, TimePoint> mismatch_times_;   // By the description of the refused downstream.
   std::map<DownstreamId, std::string> agent_errors_;  // Each names its subscriber.
+  WithheldRevocations withheld_revocations_;
   std::optional<std::string> upstream_revocation_;
   std::optional<Error> refusal_;  // While it is set, every downstream is disconnected with it.
   std::vector<std::string> ancestors_;

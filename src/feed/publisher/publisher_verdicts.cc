@@ -1,8 +1,10 @@
-// The methods of Publisher that request and give the verdicts of feed/access_query.h.
+// The methods of Publisher that enforce what a withheld epoch forbids: they request and give the verdicts of
+// feed/access_query.h, and pass on the revocations of feed/withheld_revocations.h.
 #include <fmt/format.h>
 
 #include "feed/access_query.h"
 #include "feed/publisher/publisher.h"
+#include "map/keys.h"
 
 namespace clustermap::feed {
 namespace {
@@ -51,6 +53,24 @@ Status Publisher::handle_access_query(Downstream& downstream, const pb::AccessQu
   };
   if (!context_.upstream.try_request_verdict(query, send_verdict)) send_verdict("");
   return {};
+}
+
+void Publisher::handle_withheld_revocations(const pb::Revocations& revocations) {
+  if (!withheld_revocations_.add_revocations(revocations, context_.upstream.get_state())) return;
+  update_refusal();
+  enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
+  const Frame frame = make_withheld_revocations();
+  for (Downstream* downstream : index_.find_by_key_prefix("")) {
+    if (!downstream->accepts_revocations) continue;
+    downstream->control_frames.push_back(frame);
+    distributor_.request_service(*downstream);
+  }
+}
+
+Frame Publisher::make_withheld_revocations() const {
+  pb::RelayEvent event;
+  *event.mutable_withheld_revocations() = withheld_revocations_.encode_revocations();
+  return encode_event(event);
 }
 
 }  // namespace clustermap::feed

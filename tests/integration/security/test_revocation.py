@@ -13,6 +13,7 @@ import clustermap
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
+from harness.pools import create_pool, delete_pool
 from harness.relay_connection import FrameStream
 from harness.replica_connection import ReplicaConnection, create_daemons, wait_for_warning
 from harness.restores import restore_cluster
@@ -267,6 +268,48 @@ def test_agent_closes_the_connections_that_a_denied_key_authenticated(create_clu
         reader.wait_for_epoch(epoch)
         wait_until(lambda: not list_relay_connections(), "the end of the connections to the removed relay", 20)
         host.attach_client("vm-3")
+
+
+def test_a_key_that_is_denied_during_a_hold_is_refused_by_every_relay_and_agent(create_cluster):
+    """Both relays have new certificates and keep serving, so only their peers can refuse the leaked keys."""
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    (member,) = cluster.members
+    relay, stopped_relay = cluster.add_relay("edge"), cluster.add_relay("stopped", rack="north")
+    relay.start()
+    with Host(cluster, "host1", "clustermapd-faults") as host, contextlib.ExitStack() as cleanup:
+
+        def list_relay_connections():
+            return {addresses for addresses in list_agent_connections(host.agent) if addresses[1] == relay.address}
+
+        def connect_with_key(port, identity_file):
+            return cleanup.enter_context(contextlib.closing(send_relay_hello(cluster, port, "stopped", identity_file)))
+
+        reader = host.attach_client("vm", program="agent-reader-faults")
+        wait_until(list_relay_connections, "the agent's connection to the relay")
+        leaked_server_file, leaked_client_file = copy_identity(relay), copy_identity(stopped_relay)
+        for node_name in ("relay-edge", "relay-stopped"):
+            cluster.run_program("certificate", "issue", "--dir", cluster.directory, "--node", node_name)
+        identity = (relay.directory / "identity.pem").read_text()
+        wait_until(lambda: ssl.get_server_certificate(("127.0.0.1", relay.port)) in identity, "the new certificate")
+        old_connections = list_relay_connections()
+        assert old_connections
+        ports = [member.subscriber_port, relay.port]
+        leaked_connections = [connect_with_key(port, leaked_client_file) for port in ports]
+        for connection in leaked_connections:
+            connection.wait_for_event("heartbeat")
+
+        bad_epoch = create_pool(cluster, "unchecked.index.abort")
+        wait_until(lambda: "feed_held" in [warning["code"] for warning in member.get_status()["health"]], "the hold")
+        assert deny_key(member, leaked_client_file).status == 200
+        for port, connection in zip(ports, leaked_connections):
+            refusal = connect_with_key(port, leaked_client_file).receive_event()
+            assert "deny list" in refusal.disconnect.message, refusal
+            expect_close(connection)
+            connect_with_key(port, stopped_relay.directory / "identity.pem").wait_for_event("heartbeat")
+        assert deny_key(member, leaked_server_file).status == 200
+        wait_until(lambda: not old_connections & list_relay_connections(), "the end of the old connections")
+        assert reader.get_epoch() < bad_epoch
+        reader.wait_for_epoch(delete_pool(cluster, "unchecked.index.abort"))
 
 
 def test_denial_of_the_leaders_key_moves_the_leadership(cluster):
