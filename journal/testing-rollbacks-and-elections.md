@@ -8,7 +8,7 @@ A model testing disks read the code of claims, copies and the listening, and the
 | --- | --- | --- | --- |
 | The leader can only send, and has a tentative entry | Its wait for reports ends just before its step-down. It renews its ballot, and phase 1 starts a new timeout. In 40 of 200 seeds, writes resumed after 820 to 860 ms instead of 360 to 460 ms. Release 0.5 fails the same way | A leader steps down one election timeout after a majority last answered | The candidate of a renewal inherits the reply times. 200 of 200 seeds pass |
 | A daemon with the library of 0.5 holds the lost epochs | No claim, and the members continued | A subscriber that holds a lost epoch stops the members | Its hello counts if the map records the boot of that process |
-| An agent of 0.5 holds them | The same, also for daemons with a newer library behind it | The same | Open. Nothing stored tells its cache from that of an earlier cluster with the same id, and a wrong stop is an outage |
+| An agent of 0.5 holds them | The same, also for daemons with a newer library behind it | The same | [Its hello counts on a member that may hide a rollback](claims-without-a-generation.md) |
 | A query during `data_lost` | The gateway answered from the rolled-back map | A member that knows that it has lost an epoch serves no older one | Queries get 503 `recovering` |
 
 `ElectionSucceedsWhenEveryFsyncTakes500Milliseconds` fails on 7 of 200 seeds in release 0.5 too, and the product is right. It counts

@@ -61,6 +61,7 @@ struct Context {
   MemberId departing_member_id = 0;        // See Core::set_departing_member().
   Ballot elected_ballot = 0;               // As in PaxosMessage.
   Acceptor acceptor;
+  bool may_hide_rollback = acceptor.is_rebooted();  // See Core::may_hide_rollback().
   std::map<MemberId, PeerState> peers;
   FailureDetector failure_detector{settings.election_timeout};
   Effects effects;

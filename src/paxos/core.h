@@ -75,6 +75,9 @@ class Core {
   // Only a bare majority has answered since this machine's reboot. The member delays its recovery, so that the host can
   // learn of a rollback from outside the cluster and call set_recovery_blocked().
   bool is_listening() const;
+  // This member has started after a reboot, and no majority of voting peers has supplied its log. If the reboot was a
+  // rollback, the cluster may therefore lack chosen entries.
+  bool may_hide_rollback() const { return context_.may_hide_rollback; }
   // The operator declares that this disk was not rolled back. Ignored unless is_listening().
   void end_listening() {
     if (is_listening()) context_.acceptor.clear_reboot();

@@ -171,6 +171,7 @@ bool Recovery::advance_rounds() {
   });
   if (phase_ == Phase::kProbing && poll_first_round()) {
     if (has_voting_majority() || has_complete_replies()) context_.acceptor.record_full_round(/*is_second_round=*/false);
+    if (has_voting_majority()) context_.may_hide_rollback = false;
     context_.acceptor.start_incarnation();
     phase_ = Phase::kSyncingIncarnation;
   }

@@ -38,6 +38,10 @@ bool ClaimJudge::is_overruled(const pb::EpochClaim& claim) const {
   return is_listed(claim.subscriber()) || std::ranges::any_of(claim.forwarders(), is_listed);
 }
 
+bool ClaimJudge::is_unattributable(const pb::EpochClaim& claim) const {
+  return claim.is_generation_assumed() && !context_.core.may_hide_rollback();
+}
+
 void ClaimJudge::remove_claims(const std::function<bool(const Claim&)>& predicate) {
   std::erase_if(claims_, [&](const auto& entry) {
     const bool is_removed = predicate(entry.second);
@@ -47,7 +51,7 @@ void ClaimJudge::remove_claims(const std::function<bool(const Claim&)>& predicat
 }
 
 ClaimJudge::Claim* ClaimJudge::try_add_claim(const pb::EpochClaim& message) {
-  if (is_overruled(message) || claims_.contains(message.subscriber())) return nullptr;
+  if (is_overruled(message) || is_unattributable(message) || claims_.contains(message.subscriber())) return nullptr;
   if (claims_.size() >= kMaxClaimCount) {
     const auto get_rank = [](const auto& entry) {
       return std::pair(entry.second.is_recorded, entry.second.message.epoch());
@@ -159,6 +163,7 @@ void ClaimJudge::record_contradictions() {
     if (claim.ticket > confirmed_ticket_ || (!message.has_other_hash() && message.epoch() <= max_epoch)) continue;
     if (!std::exchange(claim.is_recorded, true)) {
       spdlog::error("claim_recorded subscriber={} epoch={} max_epoch={}", subscriber, message.epoch(), max_epoch);
+      claim.message.clear_is_generation_assumed();
       is_ledger_changed_ = true;
     }
     if (!contradicted_claim_ || contradicted_claim_->epoch() < message.epoch()) contradicted_claim_ = message;
@@ -168,6 +173,7 @@ void ClaimJudge::record_contradictions() {
 void ClaimJudge::judge_claims() {
   contradicted_claim_.reset();
   if (!claims_.empty()) {
+    remove_claims([this](const Claim& claim) { return is_unattributable(claim.message); });
     compare_sealed_epoch();
     read_past_hashes();
     record_contradictions();

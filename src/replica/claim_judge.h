@@ -55,7 +55,11 @@ class ClaimJudge {
   const store::StateStore& get_store() const { return context_.sequencer.get_store(); }
   std::string get_generation() const;
   bool is_overruled(const pb::EpochClaim& claim) const;
-  // Returns null if the subscriber is overruled or has a claim, or if kMaxClaimCount claims have at least this epoch.
+  // A subscriber that names no generation may hold the cache of an earlier cluster with the same id. Its claim counts
+  // only on a member whose own rollback would explain it.
+  bool is_unattributable(const pb::EpochClaim& claim) const;
+  // Returns null if the claim does not count, if its subscriber has a claim, or if kMaxClaimCount claims have at least
+  // this epoch.
   Claim* try_add_claim(const pb::EpochClaim& message);
   void remove_claims(const std::function<bool(const Claim&)>& predicate);
   // An empty `hash` stands for an epoch that is trimmed, whose claims cannot be judged.

@@ -17,6 +17,7 @@ using Kind = Identity::Kind;
 
 // A subscriber that is ahead only because another relay was faster is overtaken within this time.
 constexpr std::chrono::milliseconds kReportDelay{200};
+constexpr std::chrono::seconds kRepetitionInterval{1};
 constexpr int kMaxForwarderCount = 8;
 
 std::string format_subscriber(const Identity& identity) {
@@ -33,6 +34,12 @@ bool is_listed(const RecordReader& records, const pb::EpochClaim& claim) {
   std::from_chars(name.begin(), name.end(), daemon_id);
   return subscriber == format_subscriber({.kind = Kind::kDaemon, .daemon_id = daemon_id}) &&
          map::is_daemon_key(records, daemon_id, claim.public_key());
+}
+
+bool is_booted_process(const RecordReader& records, const Identity& identity) {
+  if (!identity.is_daemon() || identity.instance_id.empty()) return false;
+  const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(identity.daemon_id));
+  return daemon != nullptr && map::to_view(daemon->instance_id()) == identity.instance_id;
 }
 
 bool has_valid_forwarders(const pb::EpochClaim& claim) {
@@ -52,10 +59,9 @@ std::string ClaimCollector::get_generation() const {
 }
 
 pb::MapPosition ClaimCollector::get_hello_position(const Identity& identity, const pb::SubscriberHello& hello) const {
-  if (hello.has_position() || !identity.is_daemon() || identity.instance_id.empty()) return hello.position();
-  const auto* daemon = map::find_decoded<fb::Daemon>(context_.get_records(), map::make_daemon_key(identity.daemon_id));
-  if (daemon == nullptr || map::to_view(daemon->instance_id()) != identity.instance_id) return {};
+  if (hello.has_position()) return hello.position();
   pb::MapPosition position;
+  position.set_is_generation_assumed(!is_booted_process(context_.get_records(), identity));
   position.set_generation(get_generation());
   position.set_epoch(hello.epoch());
   position.set_hash(hello.hash());
@@ -74,7 +80,23 @@ void ClaimCollector::add_position(const Identity& identity, const pb::MapPositio
   if (identity.kind != Kind::kRelay) claim.set_public_key(identity.public_key);
   claim.set_epoch(position.epoch());
   claim.set_hash(position.hash());
+  claim.set_is_generation_assumed(position.is_generation_assumed());
+  if (claim.is_generation_assumed() && claim.epoch() > history_.get_newest_epoch())
+    assumed_claims_[claim.subscriber()] = claim;
   add_claim(std::move(claim));
+}
+
+void ClaimCollector::repeat_assumed_claims(TimePoint now) {
+  if (assumed_claims_.empty() || now < repetition_time_) return;
+  repetition_time_ = now + kRepetitionInterval;
+  auto previous_claims = std::exchange(assumed_claims_, {});
+  for (const auto& [id, downstream] : context_.downstreams) {
+    if (!downstream->needs_hash_check || downstream->sent_epoch <= history_.get_newest_epoch()) continue;
+    auto entry = previous_claims.extract(format_subscriber(downstream->identity));
+    if (entry.empty() || entry.mapped().hash() != downstream->cached_hash) continue;
+    add_claim(entry.mapped());
+    assumed_claims_.insert(std::move(entry));
+  }
 }
 
 void ClaimCollector::add_report(const Identity& relay, const pb::ClaimReport& report) {
@@ -104,6 +126,7 @@ void ClaimCollector::add_claim(pb::EpochClaim claim) {
 }
 
 void ClaimCollector::report_claims(TimePoint now) {
+  repeat_assumed_claims(now);
   if (report_.claims().empty() || now < report_time_) return;
   pb::ClaimReport report = std::exchange(report_, {});
   auto& claims = *report.mutable_claims();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "feed/publisher/context.h"
 #include "feed/publisher/epoch_history.h"
 #include "protocol/claims.pb.h"
@@ -15,8 +17,8 @@ class ClaimCollector {
 
   ClaimCollector(PublisherContext& context, const EpochHistory& history) : context_(context), history_(history) {}
 
-  // A library of release 0.5 names no generation. If the map records a boot of the process that sends `hello`, that
-  // process follows this cluster, so its epoch counts as one of this generation.
+  // A program of release 0.5 names no generation, so its position gets the publisher's. That is an assumption, unless
+  // the map records a boot of the process that sends `hello`.
   pb::MapPosition get_hello_position(const Identity& identity, const pb::SubscriberHello& hello) const;
   // False for a client, which must not be able to stop the cluster, and for an epoch that the history has.
   bool is_claim(const Identity& identity, const pb::MapPosition& position) const;
@@ -31,11 +33,15 @@ class ClaimCollector {
   bool is_verified(EpochNumber epoch, const std::string& hash) const;
   std::string get_generation() const;
   void add_claim(pb::EpochClaim claim);
+  // A program of release 0.5 does not repeat its claim, so this class does while the program is connected and ahead.
+  void repeat_assumed_claims(TimePoint now);
 
   PublisherContext& context_;
   const EpochHistory& history_;
   pb::ClaimReport report_;
   TimePoint report_time_;
+  std::map<std::string, pb::EpochClaim> assumed_claims_;  // By subscriber.
+  TimePoint repetition_time_;
 };
 
 }  // namespace clustermap::feed

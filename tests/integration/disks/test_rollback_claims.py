@@ -12,7 +12,7 @@ from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.agents import Agent, Host
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.known_issues import is_reached_within
 from harness.releases import OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.replica_connection import (
     create_daemons,
@@ -51,13 +51,16 @@ class Rollback:
         self.victim.start()
         return create_daemons(self.cluster, LOST_IDS)["epoch"]
 
-    def boot_from_snapshot(self, kills_holders=True):
-        self.cluster.kill_nodes(self.cluster.members if kills_holders else self.restarted)
+    def restore_snapshot(self):
         for file in self.victim.directory.rglob("*"):
             if file.is_file() and file.name != "IDENTITY":
                 file.unlink()
         shutil.copytree(self.snapshot_directory, self.victim.directory, dirs_exist_ok=True)
         self.victim.delete_memory_files()
+
+    def boot_from_snapshot(self, kills_holders=True):
+        self.cluster.kill_nodes(self.cluster.members if kills_holders else self.restarted)
+        self.restore_snapshot()
         for member in self.restarted:
             member.start()
 
@@ -111,6 +114,15 @@ def send_claim(cluster, port, credentials, position):
     """Returns once the relay has answered the hello."""
     hello_fields = {"epoch": position["epoch"], "hash": position["hash"], "position": position}
     with contextlib.closing(send_hello(cluster, port, credentials, **hello_fields)) as connection:
+        connection.receive_event()
+
+
+def send_old_hello(member, credentials, epoch):
+    """As release 0.5 does, names an epoch and no generation. The hash is that of no epoch."""
+    connection = wait_until(
+        lambda: send_hello(member.cluster, member.subscriber_port, credentials, epoch=epoch, hash=bytes(32)), "a relay"
+    )
+    with contextlib.closing(connection):
         connection.receive_event()
 
 
@@ -177,10 +189,11 @@ def test_agent_exposes_a_rollback(create_cluster, monkeypatch):
     rollback.check_return_of_holders()
 
 
-def test_daemon_that_is_ahead_of_its_agent_exposes_a_rollback(create_cluster):
+@pytest.mark.parametrize("program", [(), pytest.param((OLD_PROGRAM,), marks=requires_release)], ids=["new", "old"])
+def test_daemon_that_is_ahead_of_its_agent_exposes_a_rollback(create_cluster, program):
     cluster = create_cluster(member_count=3)
     rollback = Rollback(cluster)
-    with Host(cluster, "host7") as host:
+    with Host(cluster, "host7", *program) as host:
         daemon = host.boot_daemon(0)
         daemon.wait_for_epoch(rollback.write_lost_epochs())
         cluster.kill_nodes()
@@ -215,16 +228,72 @@ def test_daemon_of_the_previous_release_with_a_discarded_epoch_stops_no_restored
 
 
 @requires_release
-@mark_known_issue("an agent of release 0.5 names no generation, so its epoch is no claim")
 def test_agent_of_the_previous_release_exposes_a_rollback(create_cluster):
     cluster = create_cluster(member_count=3)
     rollback = Rollback(cluster)
     with Host(cluster, "host7", OLD_PROGRAM) as host:
         host.boot_daemon(0).wait_for_epoch(rollback.write_lost_epochs())
         rollback.boot_from_snapshot()
-        victim = rollback.victim
-        wait_until(lambda: read_replica_status(victim).quorum or "data_lost" in list_warning_codes(victim), "a verdict")
-        check_promise("data_lost" in list_warning_codes(victim), "the members continue without the agent's epoch")
+        rollback.check_stop()
+        rollback.check_return_of_holders()
+
+
+@requires_release
+def test_agent_of_the_previous_release_that_connects_before_the_reboot_exposes_a_rollback(create_cluster):
+    """The agent has no daemon, and sends its hello to the lagging member while the victim is down."""
+    cluster = create_cluster(member_count=3)
+    rollback = Rollback(cluster)
+    lagging = rollback.restarted[-1]
+    with Host(cluster, "host7", OLD_PROGRAM) as host:
+        client = host.attach_client("vm")
+        epoch = rollback.write_lost_epochs()
+        client.wait_for_epoch(epoch)
+        cluster.kill_nodes()
+        lagging.start()
+        wait_until(lambda: lagging.get("/v1/sessions?client=vm").json.get("items"), "the agent's session")
+        rollback.restore_snapshot()
+        rollback.victim.start()
+        rollback.check_stop()
+    assert wait_for_claims(rollback.victim) == [("agent:host7", epoch, [])]
+
+
+def test_epoch_without_a_generation_stops_no_cluster_that_has_kept_its_majority(create_cluster):
+    """Such a hello may come from the cache of an earlier cluster with the same id."""
+    cluster = create_cluster(member_count=3)
+    credentials = create_daemon(cluster, 0)
+    cluster.wait_for_convergence()
+    rebooted = next(member for member in cluster.members if member is not cluster.wait_for_leader())
+    cluster.kill_nodes([rebooted])
+    rebooted.delete_memory_files()
+    rebooted.start()
+    cluster.wait_for_convergence()
+
+    def has_stopped():
+        send_old_hello(rebooted, credentials, 1000)
+        return any("data_lost" in list_warning_codes(member) for member in cluster.members)
+
+    assert not is_reached_within(has_stopped, timeout_s=3)
+    create_daemons(cluster, [9])
+
+
+def test_discarded_epoch_without_a_generation_stops_no_rebooted_cluster(create_cluster):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    credentials = create_daemon(cluster, 0)
+    backup_file = save_backup(cluster, cluster.directory / "backup")
+    create_daemons(cluster, LOST_IDS)
+    status = member.get_status()
+    restore_cluster(cluster, "--file", backup_file)
+    member.kill()
+    member.delete_memory_files()
+    cluster.start()
+
+    def has_stopped():
+        send_old_hello(member, credentials, status["epoch"])
+        return "data_lost" in list_warning_codes(member)
+
+    assert not is_reached_within(has_stopped, timeout_s=3)
+    create_daemons(cluster, [9])
 
 
 def test_restore_from_the_cache_of_the_claimant_ends_the_stop(create_cluster):

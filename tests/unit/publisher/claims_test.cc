@@ -75,7 +75,7 @@ TEST_F(ClaimsTest, OnlyAnUnknownEpochOfThisGenerationFromOtherThanAClientIsAClai
 }
 
 // Any other process may hold the cache of an earlier cluster with the same id.
-TEST_F(ClaimsTest, HelloWithoutAPositionIsAClaimOnlyFromTheProcessThatHasBooted) {
+TEST_F(ClaimsTest, HelloWithoutAPositionHasAnAssumedGenerationUnlessItsProcessHasBooted) {
   pb::SubscriberHello hello;
   hello.set_epoch(state.epoch + 1);
   hello.set_hash("later");
@@ -85,9 +85,12 @@ TEST_F(ClaimsTest, HelloWithoutAPositionIsAClaimOnlyFromTheProcessThatHasBooted)
     collector.add_position(identity, collector.get_hello_position(identity, hello));
     return take_subscribers();
   };
-  EXPECT_THAT(send_hello(1, "other"), IsEmpty());
-  EXPECT_THAT(send_hello(2, "booted"), IsEmpty());
-  EXPECT_THAT(send_hello(1, "booted"), ElementsAre("daemon:1"));
+  ASSERT_THAT(send_hello(1, "other"), ElementsAre("daemon:1"));
+  EXPECT_TRUE(last_report.claims(0).is_generation_assumed());
+  ASSERT_THAT(send_hello(2, "booted"), ElementsAre("daemon:2"));
+  EXPECT_TRUE(last_report.claims(0).is_generation_assumed());
+  ASSERT_THAT(send_hello(1, "booted"), ElementsAre("daemon:1"));
+  EXPECT_FALSE(last_report.claims(0).is_generation_assumed());
   hello.mutable_position()->set_epoch(hello.epoch());
   EXPECT_THAT(send_hello(1, "booted"), IsEmpty());
 }
