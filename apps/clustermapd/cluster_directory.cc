@@ -8,6 +8,7 @@
 #include <toml++/toml.h>
 
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <regex>
 #include <set>
 #include <sstream>
@@ -30,12 +31,16 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxMemberCount = 9;
+constexpr size_t kMaxHostNameBytes = 253;
 constexpr int kMemberPortCount = 3;
 constexpr mode_t kPublicFileMode = 0644;
 // Records every node's address, since node directories move to their machines.
 constexpr std::string_view kInventoryFile = "nodes.toml";
 // The certificates that lead from the current CA back to earlier ones, newest first.
 constexpr std::string_view kLinkFile = "ca-links.pem";
+// In a node's directory, until an external CA's certificate is installed.
+constexpr std::string_view kRequestFile = "request.csr";
+constexpr std::string_view kRequestKeyFile = "request.key";
 
 net::Endpoint require_node_endpoint(Result<net::Endpoint> endpoint) {
   if (!endpoint) throw std::runtime_error(endpoint.error().message);
@@ -95,19 +100,35 @@ toml::table read_inventory(const fs::path& directory) {
   return parse_toml_file(directory / kInventoryFile);
 }
 
+toml::array parse_alternative_names(const std::vector<std::string>& names) {
+  const std::regex dns_name_pattern(R"((\*\.)?([A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63})");
+  toml::array array;
+  for (const std::string& text : names) {
+    const std::string name(absl::StripAsciiWhitespace(text));
+    if (name.size() > kMaxHostNameBytes || (!net::is_ip_address(name) && !std::regex_match(name, dns_name_pattern))) {
+      throw std::runtime_error(fmt::format("alternative name '{}' is not a DNS name or an IP address", name));
+    }
+    array.push_back(name);
+  }
+  return array;
+}
+
 class ClusterDirectory {
  public:
-  ClusterDirectory(fs::path directory, const std::string& cluster_id)
+  ClusterDirectory(fs::path directory, const std::string& cluster_id, const CertificateOptions& options)
       : directory_(std::move(directory)),
-        inventory_{{"cluster_id", cluster_id}, {"members", toml::table{}}, {"relays", toml::table{}}},
-        authority_(create_authority(cluster_id)),
-        trusted_authorities_(authority_.certificate) {}
+        inventory_{{"cluster_id", cluster_id}, {"members", toml::table{}}, {"relays", toml::table{}}} {
+    add_authority(options.external_ca_file);
+    inventory_.insert("alternative_names", parse_alternative_names(options.alternative_names));
+  }
 
   explicit ClusterDirectory(fs::path directory)
       : directory_(std::move(directory)),
         inventory_(read_inventory(directory_)),
-        authority_(find_authority(os::read_file(directory_ / "ca.pem"), os::read_file(directory_ / "ca.key"))),
         trusted_authorities_(os::read_file(directory_ / "ca.pem")) {
+    if (!inventory_["has_external_ca"].value_or(false)) {
+      authority_ = find_authority(trusted_authorities_, os::read_file(directory_ / "ca.key"));
+    }
     if (!inventory_["cluster_id"].is_string() || !inventory_["members"].is_table() ||
         !inventory_["relays"].is_table()) {
       throw std::runtime_error(fmt::format("{} lacks cluster_id, [members] or [relays]", kInventoryFile));
@@ -139,24 +160,34 @@ class ClusterDirectory {
 
   void write_authority() const {
     os::write_file(directory_ / "ca.pem", trusted_authorities_, kPublicFileMode);
-    os::write_file(directory_ / "ca.key", authority_.private_key);
+    if (authority_) os::write_file(directory_ / "ca.key", authority_->private_key);
   }
 
   // After an interruption at any point, ca.pem still has the certificate of ca.key, and a second run succeeds.
-  std::vector<fs::path> rotate_authority(int validity_days) {
-    const CertifiedKey old_authority = std::exchange(authority_, create_authority(get_cluster_id()));
-    trusted_authorities_.insert(0, authority_.certificate);
-    const std::string links =
-        issue_link_certificate(old_authority, authority_) + read_optional_file(directory_ / kLinkFile);
-    os::write_file(directory_ / kLinkFile, links, kPublicFileMode);
+  std::vector<fs::path> rotate_authority(int validity_days, const fs::path& external_ca_file) {
+    const std::optional<CertifiedKey> old_authority = authority_;
+    add_authority(external_ca_file);
+    if (old_authority && authority_) {
+      const std::string links =
+          issue_link_certificate(*old_authority, *authority_) + read_optional_file(directory_ / kLinkFile);
+      os::write_file(directory_ / kLinkFile, links, kPublicFileMode);
+    }
     write_authority();
+    write_toml(directory_ / kInventoryFile, inventory_);
+    if (!authority_) fs::remove(directory_ / kLinkFile);
     for (const std::string& node_name : list_node_names()) write_identity(node_name, validity_days);
     return write_trust_files();
   }
 
   std::vector<fs::path> retire_old_authorities() {
-    trusted_authorities_ = authority_.certificate;
+    for (const std::string& node_name : list_node_names()) {
+      if (const fs::path file = directory_ / node_name / kRequestFile; fs::exists(file)) {
+        throw std::runtime_error(file.string() + " has no certificate yet; run `clustermapd certificate install`");
+      }
+    }
+    trusted_authorities_ = authority_ ? authority_->certificate : read_root_certificate(trusted_authorities_);
     write_authority();
+    if (!authority_) fs::remove(directory_ / "ca.key");
     return write_trust_files();
   }
 
@@ -172,11 +203,46 @@ class ClusterDirectory {
     write_trust_files();
   }
 
+  // Returns the node's identity.pem, or with an external CA its request.
   fs::path write_identity(const std::string& node_name, int validity_days) {
-    const CertifiedKey identity = issue_certificate(authority_, node_name, find_address(node_name).host, validity_days);
-    fs::path file = write_trust_files(node_name) / "identity.pem";
-    os::write_file(file, identity.certificate + read_optional_file(directory_ / kLinkFile) + identity.private_key);
-    return file;
+    const std::string host = find_address(node_name).host;
+    const std::vector<std::string> names = list_alternative_names(node_name);
+    if (authority_) {
+      const CertifiedKey identity = issue_certificate(*authority_, node_name, host, validity_days, names);
+      return replace_identity(node_name,
+                              identity.certificate + read_optional_file(directory_ / kLinkFile) + identity.private_key);
+    }
+    // The key of a pending request stays, because the CA may already have signed it.
+    const fs::path node_directory = write_trust_files(node_name);
+    const fs::path key_file = node_directory / kRequestKeyFile;
+    if (!fs::exists(key_file)) os::write_file(key_file, generate_private_key());
+    os::write_file(node_directory / kRequestFile, create_request(os::read_file(key_file), node_name, host, names),
+                   kPublicFileMode);
+    return node_directory / kRequestFile;
+  }
+
+  fs::path install_certificate(const std::string& node_name, const std::string& bundle) {
+    const std::string host = find_address(node_name).host;
+    const fs::path key_file = directory_ / node_name / kRequestKeyFile;
+    if (authority_ || !fs::exists(key_file)) {
+      throw std::runtime_error(node_name +
+                               " has no pending request; with an external CA, `certificate issue` writes one");
+    }
+    const std::string key = os::read_file(key_file);
+    // Only the newest CA counts, because `ca retire` removes the others.
+    const std::string authority = read_root_certificate(trusted_authorities_);
+    return replace_identity(
+        node_name, build_chain(bundle, authority, key, node_name, host, list_alternative_names(node_name)) + key);
+  }
+
+  std::vector<fs::path> set_alternative_names(const std::vector<std::string>& names, int validity_days) {
+    inventory_.insert_or_assign("alternative_names", parse_alternative_names(names));
+    write_toml(directory_ / kInventoryFile, inventory_);
+    std::vector<fs::path> files;
+    for (const auto& [id, address] : get_members()) {
+      files.push_back(write_identity(make_member_name(std::stoul(id.data())), validity_days));
+    }
+    return files;
   }
 
   // `config` holds the keys that are particular to the kind of node.
@@ -205,6 +271,29 @@ class ClusterDirectory {
   }
 
  private:
+  // The new CA is first in ca.pem, and issues all later certificates.
+  void add_authority(const fs::path& external_ca_file) {
+    authority_ = external_ca_file.empty() ? std::optional(create_authority(get_cluster_id())) : std::nullopt;
+    trusted_authorities_.insert(
+        0, authority_ ? authority_->certificate : read_root_certificate(os::read_file(external_ca_file)));
+    inventory_.insert_or_assign("has_external_ca", !authority_);
+  }
+
+  std::vector<std::string> list_alternative_names(const std::string& node_name) const {
+    std::vector<std::string> names;
+    const toml::array* array = inventory_["alternative_names"].as_array();
+    if (array == nullptr || !node_name.starts_with("member-")) return names;
+    for (const toml::node& name : *array) names.emplace_back(name.value_or(""));
+    return names;
+  }
+
+  fs::path replace_identity(const std::string& node_name, const std::string& identity) const {
+    const fs::path node_directory = write_trust_files(node_name);
+    os::write_file(node_directory / "identity.pem", identity);
+    for (const std::string_view name : {kRequestFile, kRequestKeyFile}) fs::remove(node_directory / name);
+    return node_directory / "identity.pem";
+  }
+
   std::vector<std::string> list_node_names() {
     std::vector<std::string> names;
     for (const auto& [id, address] : get_members()) names.push_back(make_member_name(std::stoul(id.data())));
@@ -247,8 +336,8 @@ class ClusterDirectory {
 
   fs::path directory_;
   toml::table inventory_;
-  CertifiedKey authority_;
-  std::string trusted_authorities_;  // The contents of ca.pem.
+  std::string trusted_authorities_;        // The contents of ca.pem.
+  std::optional<CertifiedKey> authority_;  // Absent with an external CA.
 };
 
 std::vector<net::Endpoint> parse_member_addresses(const std::vector<std::string>& addresses) {
@@ -278,9 +367,10 @@ bool is_cluster_directory(const fs::path& directory) {
                              [&](std::string_view name) { return fs::exists(directory / name); });
 }
 
-void create_cluster_directory(const fs::path& directory, const std::vector<std::string>& member_addresses) {
+void create_cluster_directory(const fs::path& directory, const std::vector<std::string>& member_addresses,
+                              const CertificateOptions& options) {
   if (is_cluster_directory(directory)) throw std::runtime_error(directory.string() + " already holds a cluster");
-  ClusterDirectory cluster(directory, generate_random_hex(16));
+  ClusterDirectory cluster(directory, generate_random_hex(16), options);
   toml::table& members = cluster.get_members();
   for (const net::Endpoint& endpoint : parse_member_addresses(member_addresses)) {
     members.insert(std::to_string(members.size() + 1), net::format_endpoint(endpoint));
@@ -401,8 +491,17 @@ void deny_key(const fs::path& directory, const net::PeerIdentity& identity) {
   ClusterDirectory(directory).deny_key(identity);
 }
 
-std::vector<fs::path> rotate_authority(const fs::path& directory, int validity_days) {
-  return ClusterDirectory(directory).rotate_authority(validity_days);
+std::vector<fs::path> set_alternative_names(const fs::path& directory, const std::vector<std::string>& names,
+                                            int validity_days) {
+  return ClusterDirectory(directory).set_alternative_names(names, validity_days);
+}
+
+fs::path install_certificate(const fs::path& directory, const std::string& node_name, const std::string& bundle) {
+  return ClusterDirectory(directory).install_certificate(node_name, bundle);
+}
+
+std::vector<fs::path> rotate_authority(const fs::path& directory, int validity_days, const fs::path& external_ca_file) {
+  return ClusterDirectory(directory).rotate_authority(validity_days, external_ca_file);
 }
 
 std::vector<fs::path> retire_old_authorities(const fs::path& directory) {

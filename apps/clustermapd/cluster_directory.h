@@ -16,8 +16,16 @@ inline constexpr int kDefaultCertificateDays = 5 * 365;
 
 bool is_cluster_directory(const std::filesystem::path& directory);
 
+// With an external CA, whatever would issue a node's certificate writes request.csr to
+// the node's directory, and install_certificate() completes it.
+struct CertificateOptions {
+  std::filesystem::path external_ca_file;      // Empty for a CA of the cluster's own.
+  std::vector<std::string> alternative_names;  // In every member's certificate, beside its host.
+};
+
 // Member N gets member_addresses[N - 1]. Refuses to overwrite a cluster.
-void create_cluster_directory(const std::filesystem::path& directory, const std::vector<std::string>& member_addresses);
+void create_cluster_directory(const std::filesystem::path& directory, const std::vector<std::string>& member_addresses,
+                              const CertificateOptions& options = {});
 
 // Returns the config.toml of every member in `directory`.
 std::vector<std::filesystem::path> list_member_configs(const std::filesystem::path& directory);
@@ -42,12 +50,20 @@ void update_members(const std::filesystem::path& directory, std::istream& status
 std::filesystem::path renew_certificate(const std::filesystem::path& directory, const std::string& node_name,
                                         int validity_days);
 
+// Replaces the alternative names, renews every member's certificate, and returns their files.
+std::vector<std::filesystem::path> set_alternative_names(const std::filesystem::path& directory,
+                                                         const std::vector<std::string>& names, int validity_days);
+// Verifies the external CA's answer to the request of `node_name`, and returns the node's new identity.pem.
+std::filesystem::path install_certificate(const std::filesystem::path& directory, const std::string& node_name,
+                                          const std::string& bundle);
+
 // Adds the key of `identity` to the deny list of `directory`, and copies that list to each node's directory.
 void deny_key(const std::filesystem::path& directory, const net::PeerIdentity& identity);
 
 // Each updates ca.pem and every node's files, and returns the nodes' directories. The first adds a new CA, which from
 // then on issues all certificates. The second removes the other CAs.
-std::vector<std::filesystem::path> rotate_authority(const std::filesystem::path& directory, int validity_days);
+std::vector<std::filesystem::path> rotate_authority(const std::filesystem::path& directory, int validity_days,
+                                                    const std::filesystem::path& external_ca_file);
 std::vector<std::filesystem::path> retire_old_authorities(const std::filesystem::path& directory);
 
 }  // namespace clustermap::server

@@ -93,8 +93,12 @@ class CommandLine {
                      "HOST:PORT,...; PORT is for peers, PORT+1 for HTTPS, PORT+2 for subscribers")
         ->required()
         ->delimiter(',');
+    init->add_option("--alternative-names", certificate_options_.alternative_names,
+                     "NAME,...: further DNS names or IP addresses in the members' certificates, as of a load balancer")
+        ->delimiter(',');
+    add_external_ca_option(*init, certificate_options_);
     init->callback([this] {
-      create_cluster_directory(directory_, addresses_);
+      create_cluster_directory(directory_, addresses_, certificate_options_);
       for (const auto& file : list_member_configs(directory_)) fmt::print("{}\n", file.parent_path().string());
     });
 
@@ -222,6 +226,7 @@ class CommandLine {
   std::string name_;
   std::string address_;
   std::vector<std::string> addresses_;
+  CertificateOptions certificate_options_;
   std::vector<std::string> assignments_;
   std::vector<std::string> deleted_keys_;
   MemberId member_id_ = 0;

@@ -133,14 +133,14 @@ std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> read_alternative_n
           GENERAL_NAMES_free};
 }
 
-bool have_common_host(const X509* first, const X509* second) {
-  const auto first_names = read_alternative_names(first);
-  const auto second_names = read_alternative_names(second);
-  for (int first_index = 0; first_index < sk_GENERAL_NAME_num(first_names.get()); ++first_index) {
-    GENERAL_NAME* name = sk_GENERAL_NAME_value(first_names.get(), first_index);
-    for (int second_index = 0; second_index < sk_GENERAL_NAME_num(second_names.get()); ++second_index) {
-      if (GENERAL_NAME_cmp(name, sk_GENERAL_NAME_value(second_names.get(), second_index)) == 0) return true;
-    }
+// A node's host is its first alternative name. Other nodes may share the further ones.
+bool has_previous_host(const X509* certificate, const X509* previous) {
+  const auto names = read_alternative_names(certificate);
+  const auto previous_names = read_alternative_names(previous);
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    if (GENERAL_NAME_cmp(sk_GENERAL_NAME_value(names.get(), index), sk_GENERAL_NAME_value(previous_names.get(), 0)) ==
+        0)
+      return true;
   }
   return false;
 }
@@ -150,7 +150,7 @@ void check_same_node(X509* certificate, X509* previous, const TlsFiles& files) {
   const os::ForkBlocker fork_blocker;
   if (files.identity_file.empty()) return;
   check_certificate_name(certificate, get_identity(previous).name, files.identity_file);
-  if (files.host.empty() || have_common_host(certificate, previous) ||
+  if (files.host.empty() || has_previous_host(certificate, previous) ||
       X509_check_ip_asc(certificate, files.host.c_str(), 0) == 1 ||
       X509_check_host(certificate, files.host.data(), files.host.size(), 0, nullptr) == 1) {
     return;

@@ -15,6 +15,7 @@ import pytest
 
 from clustermap.subscriber import Credentials, Subscriber, SubscriptionError
 from harness.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
+from harness.external_ca import create_external_authority
 from harness.ports import PortRange
 from harness.subscribers import encode_public_key, fill_cache
 from harness.waiting import wait_until
@@ -324,6 +325,21 @@ def test_ca_is_rotated_and_a_leaked_certificate_is_revoked(site):
     (key_sha256,) = site.list_values("revocation", "subject")
     assert key_sha256 in (site.get_state_directory(site.relay_host) / "relay/denied_keys.txt").read_text()
     site.run_clustermapctl("member wait")
+
+
+def test_running_cluster_moves_to_an_external_ca_and_gets_a_load_balancers_name(site):
+    site.install_cluster()
+    create_external_authority(site.directory)
+    site.run_runbook("external-ca")
+    for member_id in range(1, 6):
+        shutil.copy(site.cluster_directory / "ca.pem", site.get_state_directory(site.hosts[member_id]) / "member")
+    site.run_runbook("rotate-ca", slice(1, None), hosts=site.format_hosts(1, 2, 3, 4, 5), relay_hosts="()")
+
+    root_file = site.directory / "corporate-root.pem"
+    assert (site.cluster_directory / "ca.pem").read_text() == root_file.read_text()
+    site.connect_subscriber(site.hosts[5]).close()
+    connection = socket.create_connection((site.hosts[1], site.port + 1))
+    ssl.create_default_context(cafile=root_file).wrap_socket(connection, server_hostname="map.example.com").close()
 
 
 def test_certificate_is_renewed_and_admin_token_is_recovered(site):

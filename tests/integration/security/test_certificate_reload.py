@@ -71,6 +71,8 @@ def test_member_keeps_its_certificate_if_its_ca_did_not_issue_the_new_one(create
 def test_member_keeps_its_certificate_if_the_new_one_is_for_another_host(create_cluster):
     cluster = create_cluster(member_count=1)
     (member,) = cluster.members
+    # Both hosts' certificates have this name.
+    cluster.run_program("certificate", "set-names", "--dir", cluster.directory, "map.example.com")
     inventory_file = cluster.directory / "nodes.toml"
     inventory = inventory_file.read_text()
 
