@@ -125,6 +125,11 @@ func (client *Client) GetImportCheckpoint(ctx context.Context, id string, query 
 	return readJSON[GetImportCheckpointResponse](ctx, client, "/v1/checkpoints/"+escapeSegment(id), query)
 }
 
+// ListRacks sends GET /v1/racks. List the racks that are in a site.
+func (client *Client) ListRacks(ctx context.Context, query ListRacksQuery) (*ListRacksResponse, error) {
+	return readJSON[ListRacksResponse](ctx, client, "/v1/racks", query)
+}
+
 // GetPlacement sends GET /v1/placement. Locate a PG or an object.
 func (client *Client) GetPlacement(ctx context.Context, query GetPlacementQuery) (*Placement, error) {
 	return readJSON[Placement](ctx, client, "/v1/placement", query)

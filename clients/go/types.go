@@ -304,6 +304,7 @@ type CheckSafeToStopQuery struct {
 	Daemons *string `json:"daemons,omitempty"`
 	Host    *string `json:"host,omitempty"`
 	Rack    *string `json:"rack,omitempty"`
+	Site    *string `json:"site,omitempty"`
 	// Their data will be lost.
 	Erase *bool `json:"erase,omitempty"`
 	// Fail with 503 instead of serving stale data.
@@ -461,6 +462,8 @@ type Daemon struct {
 	ID   int64  `json:"id"`
 	Host string `json:"host"`
 	Rack string `json:"rack"`
+	// The site of its rack; absent if that has none.
+	Site *string `json:"site,omitempty"`
 	// In TiB.
 	Weight      float64 `json:"weight"`
 	DeviceClass *string `json:"device_class"`
@@ -512,6 +515,8 @@ type DaemonCreate struct {
 	DeviceClass *string `json:"device_class,omitempty"`
 	// The public key, which the daemon needs to boot.
 	PublicKey *string `json:"public_key,omitempty"`
+	// The site of that rack (default: its current one, if any).
+	Site      *string `json:"site,omitempty"`
 	IfVersion *int64  `json:"if_version,omitempty"`
 	Force     *bool   `json:"force,omitempty"`
 }
@@ -602,7 +607,7 @@ func (command DaemonReleaseDisk) MarshalJSON() ([]byte, error) {
 }
 
 // Delete a daemon, its attributes and every override that names it. Its disk gets a tombstone, and it leaves the
-// temporary acting sets. A host or rack without a daemon loses its flags and attributes. Needs the role
+// temporary acting sets. A host, rack or site without a daemon loses its flags and attributes. Needs the role
 // operator.
 type DaemonRemove struct {
 	// The daemon id.
@@ -841,6 +846,8 @@ const (
 	FeatureGradualSplits    Feature = "gradual_splits"
 	FeatureClientAssignment Feature = "client_assignment"
 	FeatureTombstones       Feature = "tombstones"
+	FeaturePlacementV2      Feature = "placement_v2"
+	FeatureLocationFences   Feature = "location_fences"
 )
 
 // Admit only subscribers and relays that have a feature, so that the map may use it. Fails while a daemon is up
@@ -898,11 +905,12 @@ const (
 	FlagNamePause  FlagName = "pause"
 )
 
-// Set a flag. The rack or host must exist, and loses the flag with its last daemon. Needs the role operator.
+// Set a flag. The site, rack or host must exist, and loses the flag with its last daemon. Needs the role
+// operator.
 type FlagSet struct {
 	// The flag.
 	Flag FlagName `json:"flag"`
-	// `cluster`, `rack:NAME` or `host:NAME`.
+	// `cluster`, `site:NAME`, `rack:NAME` or `host:NAME`.
 	Scope     string `json:"scope"`
 	IfVersion *int64 `json:"if_version,omitempty"`
 	Force     *bool  `json:"force,omitempty"`
@@ -919,7 +927,7 @@ func (command FlagSet) MarshalJSON() ([]byte, error) {
 type FlagUnset struct {
 	// The flag.
 	Flag FlagName `json:"flag"`
-	// `cluster`, `rack:NAME` or `host:NAME`.
+	// `cluster`, `site:NAME`, `rack:NAME` or `host:NAME`.
 	Scope     string `json:"scope"`
 	IfVersion *int64 `json:"if_version,omitempty"`
 	Force     *bool  `json:"force,omitempty"`
@@ -1149,9 +1157,11 @@ type HostMove struct {
 	// The host name.
 	Host string `json:"host"`
 	// The new rack.
-	Rack      string `json:"rack"`
-	IfVersion *int64 `json:"if_version,omitempty"`
-	Force     *bool  `json:"force,omitempty"`
+	Rack string `json:"rack"`
+	// The site of that rack (default: its current one, if any).
+	Site      *string `json:"site,omitempty"`
+	IfVersion *int64  `json:"if_version,omitempty"`
+	Force     *bool   `json:"force,omitempty"`
 }
 
 func (HostMove) isCommand() {}
@@ -1360,6 +1370,8 @@ type ListDaemonsQuery struct {
 	Host *string `json:"host,omitempty"`
 	// Only this rack.
 	Rack *string `json:"rack,omitempty"`
+	// Only this site.
+	Site *string `json:"site,omitempty"`
 	// Only this device class.
 	DeviceClass *string `json:"device_class,omitempty"`
 	// Only daemons that are up, or down.
@@ -1522,6 +1534,24 @@ type ListPoolsResponse struct {
 	Items      []Pool  `json:"items"`
 }
 
+type ListRacksQuery struct {
+	Limit *int64 `json:"limit,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor *string `json:"cursor,omitempty"`
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
+type ListRacksResponse struct {
+	Epoch      int64      `json:"epoch"`
+	Hash       string     `json:"hash"`
+	Stale      bool       `json:"stale"`
+	NextCursor *string    `json:"next_cursor"`
+	Items      []RackSite `json:"items"`
+}
+
 type ListRelaysQuery struct {
 	Limit *int64 `json:"limit,omitempty"`
 	// The next_cursor of the previous page.
@@ -1620,10 +1650,10 @@ type ListWitnessesResponse struct {
 	Items      []WitnessSet `json:"items"`
 }
 
-// If a host or rack is safe to stop, keep its daemons from being marked out. Sets `noout`. Until
+// If a host, rack or site is safe to stop, keep its daemons from being marked out. Sets `noout`. Until
 // `maintenance.exit`, no guard counts on the copies of those daemons. Needs the role operator.
 type MaintenanceEnter struct {
-	// `rack:NAME` or `host:NAME`.
+	// `site:NAME`, `rack:NAME` or `host:NAME`.
 	Scope     string `json:"scope"`
 	IfVersion *int64 `json:"if_version,omitempty"`
 	Force     *bool  `json:"force,omitempty"`
@@ -1638,7 +1668,7 @@ func (command MaintenanceEnter) MarshalJSON() ([]byte, error) {
 
 // End a maintenance, and clear its `noout`. Needs the role operator.
 type MaintenanceExit struct {
-	// `rack:NAME` or `host:NAME`.
+	// `site:NAME`, `rack:NAME` or `host:NAME`.
 	Scope     string `json:"scope"`
 	IfVersion *int64 `json:"if_version,omitempty"`
 	Force     *bool  `json:"force,omitempty"`
@@ -1962,7 +1992,33 @@ type Rack struct {
 	DaemonCount int64   `json:"daemon_count"`
 	UpCount     int64   `json:"up_count"`
 	InCount     int64   `json:"in_count"`
+	Site        *string `json:"site,omitempty"`
 	Hosts       []Host  `json:"hosts"`
+}
+
+// Put a rack in a site. The rack needs a daemon, a relay or an agent, and keeps its site without them.
+// `/v1/racks` gives its `version`. Needs the role operator.
+type RackMove struct {
+	// The rack name.
+	Rack string `json:"rack"`
+	// The new site; empty for none.
+	Site      string `json:"site"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (RackMove) isCommand() {}
+
+func (command RackMove) MarshalJSON() ([]byte, error) {
+	type fields RackMove
+	return encodeCommand("rack.move", fields(command))
+}
+
+type RackSite struct {
+	Rack string `json:"rack"`
+	Site string `json:"site"`
+	// The `log_index` of the record's last write.
+	Version int64 `json:"version"`
 }
 
 type Relay struct {
@@ -2080,9 +2136,10 @@ type RetiredDisk struct {
 	// The epoch that retired it.
 	Epoch int64 `json:"epoch"`
 	// `daemon.remove` retired it.
-	Removed bool   `json:"removed"`
-	Host    string `json:"host"`
-	Rack    string `json:"rack"`
+	Removed bool    `json:"removed"`
+	Host    string  `json:"host"`
+	Rack    string  `json:"rack"`
+	Site    *string `json:"site,omitempty"`
 	// In TiB.
 	Weight      float64 `json:"weight"`
 	DeviceClass *string `json:"device_class"`

@@ -13,9 +13,16 @@
 namespace clustermap {
 
 // The numbers are those of the bits in a FeatureMask, and never change.
-enum class Feature : uint8_t { kActingSets, kGradualSplits, kClientAssignment, kTombstones };
-inline constexpr std::array<std::string_view, 4> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment",
-                                                                  "tombstones"};
+enum class Feature : uint8_t {
+  kActingSets,
+  kGradualSplits,
+  kClientAssignment,
+  kTombstones,
+  kPlacementV2,
+  kLocationFences
+};
+inline constexpr std::array<std::string_view, 6> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment",
+                                                                  "tombstones",  "placement_v2",   "location_fences"};
 
 using FeatureMask = uint64_t;
 inline constexpr FeatureMask kSupportedFeatures = (FeatureMask{1} << kFeatureNames.size()) - 1;

@@ -50,11 +50,12 @@ void record_former_class(auto& record, const std::string& previous_class) {
 }
 
 // Returns the scope of the daemon's maintenance, such as "host:NAME", or an empty string. With `counts_noout`, any
-// `noout` on its host or rack counts, which is how clustermapctl of release 0.2 records a maintenance.
+// `noout` on its host, rack or site counts, which is how clustermapctl of release 0.2 records a maintenance.
 inline std::string find_maintenance_scope(const RecordReader& records, const fb::Daemon& daemon,
                                           bool counts_noout = false) {
   for (const std::string& scope :
-       {join_parts({"rack:", to_view(daemon.rack())}), join_parts({"host:", to_view(daemon.host())})}) {
+       {join_parts({"site:", to_view(daemon.site())}), join_parts({"rack:", to_view(daemon.rack())}),
+        join_parts({"host:", to_view(daemon.host())})}) {
     const auto* flag = find_decoded<fb::Flag>(records, make_flag_key("noout", scope));
     if (flag != nullptr && (counts_noout || flag->is_maintenance())) return scope;
   }

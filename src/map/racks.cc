@@ -40,4 +40,13 @@ std::string_view find_host_rack(const RecordReader& records, std::string_view ho
   return agent == nullptr ? std::string_view() : to_view(agent->rack());
 }
 
+std::string_view find_rack_site(const RecordReader& records, std::string_view rack) {
+  const auto* record = rack.empty() ? nullptr : find_decoded<fb::Rack>(records, make_rack_key(rack));
+  return record == nullptr ? std::string_view() : to_view(record->site());
+}
+
+std::string_view find_host_site(const RecordReader& records, std::string_view host) {
+  return find_rack_site(records, find_host_rack(records, host));
+}
+
 }  // namespace clustermap::map

@@ -43,6 +43,7 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
     {{"id", kInteger32}, write_member<&fb::Daemon::id>},
     {{"host", kString}, write_member<&fb::Daemon::host>},
     {{"rack", kString}, write_member<&fb::Daemon::rack>},
+    {{"site", kString, "The site of its rack; absent if that has none", kOptional}, write_member<&fb::Daemon::site>},
     {{"weight", kNumber, "In TiB"},
      [](FieldWriter& writer, const fb::Daemon& daemon) { writer.begin_value()->write_decimal(daemon.weight()); }},
     {{"device_class", kString, {}, kNullable}, write_member<&fb::Daemon::device_class>},
@@ -92,6 +93,7 @@ void write_retired_disks(FieldWriter& field_writer, const fb::Tombstone& tombsto
     writer.write_field("removed", disk->is_removed());
     writer.write_field("host", to_view(daemon.host()));
     writer.write_field("rack", to_view(daemon.rack()));
+    if (daemon.site() != nullptr) writer.write_field("site", to_view(daemon.site()));
     writer.write_key("weight").write_decimal(daemon.weight());
     writer.write_nullable_field("device_class", to_view(daemon.device_class()));
     writer.write_field("in", daemon.is_in());
@@ -106,6 +108,7 @@ constexpr Field kRetiredDiskFields[] = {
     {"removed", kBoolean, "`daemon.remove` retired it"},
     {"host", kString},
     {"rack", kString},
+    {"site", kString, {}, kOptional},
     {"weight", kNumber, "In TiB"},
     {"device_class", kString, {}, kNullable},
     {"in", kBoolean},
@@ -151,6 +154,11 @@ constexpr ItemField<fb::Import> kImportFields[] = {
 constexpr ItemField<fb::Member> kMemberFields[] = {
     {{"id", kUnsigned}, write_member<&fb::Member::id>},
     {{"address", kString, "HOST:PORT for peers"}, write_member<&fb::Member::address>},
+};
+
+constexpr ItemField<fb::Rack> kRackFields[] = {
+    {{"rack", kString}, write_member<&fb::Rack::name>},
+    {{"site", kString}, write_member<&fb::Rack::site>},
 };
 
 constexpr ItemField<fb::Relay> kRelayFields[] = {
@@ -369,6 +377,7 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::Flag, kFlagFields>(kFlagPrefix, "flag", "Flag"),
     make_item_type<fb::Attribute, kAttributeFields>(kAttributePrefix, "attribute", "Attribute"),
     make_item_type<fb::Member, kMemberFields>(kMemberPrefix, "member", "Member"),
+    make_item_type<fb::Rack, kRackFields>(kRackPrefix, "rack", "RackSite"),
     make_item_type<fb::Relay, kRelayFields>(kRelayPrefix, "relay", "Relay"),
     make_item_type<fb::Revocation, kRevocationFields>(kRevocationPrefix, "revocation", "Revocation"),
     make_item_type<fb::Agent, kAgentFields>(kAgentPrefix, "agent", "Agent"),

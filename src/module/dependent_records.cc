@@ -29,17 +29,16 @@ void remove_acting_daemons(map::DaemonList& daemons, bool is_erasure_pool, const
 }  // namespace
 
 bool has_flag_scope(std::string_view scope) {
-  const size_t colon_index = scope.find(':');
-  if (colon_index == std::string_view::npos) return true;
-  const auto make_index_prefix = scope.starts_with("rack:") ? make_rack_index_prefix : make_host_index_prefix;
-  return HostRecords::seek_key(make_index_prefix(scope.substr(colon_index + 1))).has_value();
+  return scope.find(':') == std::string_view::npos || HostRecords::seek_key(make_scope_index_prefix(scope));
 }
 
-Status delete_vacated_scopes(Transaction& transaction, std::string_view host, std::string_view rack) {
-  RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_host_scope(host)));
+Status delete_vacated_scopes(Transaction& transaction, const fb::DaemonT& previous) {
+  RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_host_scope(previous.host)));
   if (!HostRecords::seek_key(map::kFlagPrefix)) return {};
-  RETURN_IF_ERROR(delete_orphaned_flags(transaction, concatenate_text("host:", host)));
-  return delete_orphaned_flags(transaction, concatenate_text("rack:", rack));
+  RETURN_IF_ERROR(delete_orphaned_flags(transaction, concatenate_text("host:", previous.host)));
+  RETURN_IF_ERROR(delete_orphaned_flags(transaction, concatenate_text("rack:", previous.rack)));
+  return previous.site.empty() ? Status()
+                               : delete_orphaned_flags(transaction, concatenate_text("site:", previous.site));
 }
 
 void estimate_flag_fuel(FuelEstimate& estimate) { estimate.add_references(map::kFlagNames.size()); }

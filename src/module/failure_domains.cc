@@ -31,7 +31,7 @@ size_t DomainCounter::count_domains(const fb::Pool& pool) {
 }
 
 bool has_active_peer(const fb::Daemon& daemon, fb::FailureDomain type, std::string_view device_class) {
-  std::string domain = concatenate_text("/", map::to_view(daemon.rack()), "/");
+  std::string domain = concatenate_text("/", map::to_view(daemon.site()), "/", map::to_view(daemon.rack()), "/");
   if (type == fb::FailureDomain::Host) domain.append(map::to_view(daemon.host())).push_back('/');
   const auto has_class = [&](std::string_view name) {
     return HostRecords::seek_key(concatenate_text(kActiveIndexPrefix, name, domain)).has_value();

@@ -85,7 +85,7 @@ RackCount count_racks(const RecordReader& records, std::string_view device_class
 }
 
 void update_host_summaries(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current) {
-  if (previous != nullptr && current != nullptr && has_same_location(*previous, *current)) {
+  if (previous != nullptr && current != nullptr && has_same_location(*previous, *current, /*compares_site=*/false)) {
     replace_in_summary(transaction, previous, current);
   } else {
     replace_in_summary(transaction, previous, nullptr);

@@ -22,8 +22,9 @@ constexpr uint64_t fb::TotalsT::* kSums[] = {&fb::TotalsT::in_weight, &fb::Total
 
 bool is_active(const fb::Daemon& daemon) { return daemon.is_in() && daemon.weight() > 0; }
 
-bool has_same_location(const fb::Daemon& left, const fb::Daemon& right) {
+bool has_same_location(const fb::Daemon& left, const fb::Daemon& right, bool compares_site) {
   return to_view(left.host()) == to_view(right.host()) && to_view(left.rack()) == to_view(right.rack()) &&
+         (!compares_site || to_view(left.site()) == to_view(right.site())) &&
          to_view(left.device_class()) == to_view(right.device_class());
 }
 
@@ -62,6 +63,14 @@ std::string make_host_index_prefix(std::string_view host) { return concatenate_t
 std::string make_rack_index_prefix(std::string_view rack) { return concatenate_text("s/i/rack/", rack, "/"); }
 
 std::string make_rack_up_index_prefix(std::string_view rack) { return concatenate_text("s/i/up/", rack, "/"); }
+
+std::string make_site_index_prefix(std::string_view site) { return concatenate_text(kSiteIndexPrefix, site, "/"); }
+
+std::string make_scope_index_prefix(std::string_view scope) {
+  const std::string_view name = scope.substr(scope.find(':') + 1);
+  if (scope.starts_with("site:")) return make_site_index_prefix(name);
+  return scope.starts_with("rack:") ? make_rack_index_prefix(name) : make_host_index_prefix(name);
+}
 
 std::string make_address_index_prefix(const map::IpAddress& address, std::string_view index_prefix) {
   const std::string_view bytes(reinterpret_cast<const char*>(address.bytes.data()), address.get_bit_count() / 8);

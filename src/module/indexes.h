@@ -23,7 +23,7 @@ inline constexpr std::string_view kAddedIndexPrefix = "s/x/";
 // The clients by name. Record format 6 adds this index.
 inline constexpr std::string_view kNextIndexPrefix = "s/x/format/6/";
 #endif
-// Active daemons, as CLASS/RACK/HOST/ID.
+// Active daemons, as CLASS/SITE/RACK/HOST/ID.
 inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";
 
 inline bool is_index_key(std::string_view key) {
@@ -32,8 +32,8 @@ inline bool is_index_key(std::string_view key) {
 
 // True if the daemon is in with nonzero weight.
 bool is_active(const fb::Daemon& daemon);
-// Compares host, rack and device class.
-bool has_same_location(const fb::Daemon& left, const fb::Daemon& right);
+// Compares host, rack, site and device class.
+bool has_same_location(const fb::Daemon& left, const fb::Daemon& right, bool compares_site = true);
 // Compares failure domain and device class.
 bool has_same_constraints(const fb::Pool& left, const fb::Pool& right);
 // Returns each address once.
@@ -46,6 +46,11 @@ std::string make_pool_index_key(std::string_view name);
 std::string make_host_index_prefix(std::string_view host);
 std::string make_rack_index_prefix(std::string_view rack);
 std::string make_rack_up_index_prefix(std::string_view rack);
+// The daemons of a site.
+inline constexpr std::string_view kSiteIndexPrefix = "s/x/site-daemon/";
+std::string make_site_index_prefix(std::string_view site);
+// The daemons of `scope`, which is "site:NAME", "rack:NAME" or "host:NAME".
+std::string make_scope_index_prefix(std::string_view scope);
 // The daemons with an address. Key order is address order, with IPv4 first.
 inline constexpr std::string_view kAddressIndexPrefix = "s/i/address/";
 // Likewise the DaemonSource records.

@@ -19,7 +19,10 @@ std::string make_spelling_prefix(std::string_view kind, std::string_view name) {
 
 void append_spelling_keys(std::vector<std::string>& keys, const fb::Daemon& daemon, const fb::Daemon* other) {
   constexpr std::pair<std::string_view, const flatbuffers::String* (fb::Daemon::*)() const> kNames[] = {
-      {"host", &fb::Daemon::host}, {"rack", &fb::Daemon::rack}, {"device_class", &fb::Daemon::device_class}};
+      {"host", &fb::Daemon::host},
+      {"rack", &fb::Daemon::rack},
+      {"site", &fb::Daemon::site},
+      {"device_class", &fb::Daemon::device_class}};
   for (const auto& [kind, get_name] : kNames) {
     const std::string_view name = map::to_view((daemon.*get_name)());
     if (name.empty() || (other != nullptr && map::to_view((other->*get_name)()) == name)) continue;

@@ -50,6 +50,7 @@ class FieldRandomizer {
   json draw_value(const std::string& field) {
     if (field == "id") return draw_index(28);
     if (field == "host") return draw_name(field, 14);
+    if (field == "site") return draw_name(field, 3);
     if (field == "rack" || field == "token" || field == "relay") return draw_name(field, 7);
     if (field == "client") return draw_name("vm", 3);
     if (field == "pool" || field == "new_name") return draw_element({"volumes", "volumes", "archive", "scratch"});
@@ -136,6 +137,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", R"({"type": "daemon.mark_out", "id": 1})"_json},
       {"operator", R"({"type": "daemon.mark_in", "id": 1})"_json},
       {"operator", R"({"type": "daemon.mark_down", "id": 1})"_json},
+      {"operator", R"({"type": "rack.move", "rack": "rack-1", "site": "site-1"})"_json},
       {"operator", R"({"type": "host.move", "host": "host-0", "rack": "rack-1"})"_json},
       {"operator", R"({"type": "pool.create", "name": "a", "pg_count": 8, "size": 3, "min_size": 1,
                        "failure_domain": "rack", "device_class": "ssd", "quota_bytes": 1})"_json},

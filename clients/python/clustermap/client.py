@@ -57,12 +57,13 @@ class Client(Transport):
         *,
         host: str | None = None,
         rack: str | None = None,
+        site: str | None = None,
         device_class: str | None = None,
         up: bool | None = None,
         is_in: bool | None = None,
         limit: int | None = None,
     ) -> Page[responses.Daemon]:
-        parameters = {"host": host, "rack": rack, "device_class": device_class, "up": up, "in": is_in}
+        parameters = {"host": host, "rack": rack, "site": site, "device_class": device_class, "up": up, "in": is_in}
         return cast(Page[responses.Daemon], self.read_list("/v1/daemons", parameters, limit))
 
     def get_daemon(self, daemon_id: int, *, count_pgs: bool | None = None) -> Item[responses.Daemon]:
@@ -113,6 +114,10 @@ class Client(Transport):
 
     def list_tokens(self) -> Page[responses.Token]:
         return cast(Page[responses.Token], self.read_list("/v1/tokens"))
+
+    def list_racks(self) -> Page[responses.RackSite]:
+        """Lists the racks that are in a site."""
+        return cast(Page[responses.RackSite], self.read_list("/v1/racks"))
 
     def list_relays(self) -> Page[responses.Relay]:
         return cast(Page[responses.Relay], self.read_list("/v1/relays"))
@@ -230,10 +235,17 @@ class Client(Transport):
         return cast(responses.Barrier, self.read_json("/v1/barrier", parameters, timeout_s))
 
     def check_safe_to_stop(
-        self, *, daemons: Sequence[int] = (), host: str | None = None, rack: str | None = None, erase: bool = False
+        self,
+        *,
+        daemons: Sequence[int] = (),
+        host: str | None = None,
+        rack: str | None = None,
+        site: str | None = None,
+        erase: bool = False,
     ) -> responses.SafeToStop:
-        """Select by exactly one of `daemons`, `host` and `rack`. With `erase`, their data is about to be lost."""
-        parameters = {"daemons": ",".join(map(str, daemons)) or None, "host": host, "rack": rack, "erase": erase}
+        """Select by exactly one of `daemons`, `host`, `rack` and `site`. With `erase`, their data will be lost."""
+        ids = ",".join(map(str, daemons)) or None
+        parameters = {"daemons": ids, "host": host, "rack": rack, "site": site, "erase": erase}
         return cast(responses.SafeToStop, self.read_json("/v1/safe-to-stop", parameters, _REPORT_WAIT_S))
 
     def get_usage(self) -> responses.Usage:

@@ -81,6 +81,7 @@ class DaemonCreate(TypedDict):
     weight: float
     device_class: NotRequired[str]
     public_key: NotRequired[str]
+    site: NotRequired[str]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -144,6 +145,15 @@ class HostMove(TypedDict):
     type: Literal["host.move"]
     host: str
     rack: str
+    site: NotRequired[str]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class RackMove(TypedDict):
+    type: Literal["rack.move"]
+    rack: str
+    site: str
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -366,7 +376,7 @@ class AgentRemove(TypedDict):
     force: NotRequired[bool]
 
 
-Feature = Literal["acting_sets", "gradual_splits", "client_assignment", "tombstones"]
+Feature = Literal["acting_sets", "gradual_splits", "client_assignment", "tombstones", "placement_v2", "location_fences"]
 
 
 class FeatureRequire(TypedDict):
@@ -400,6 +410,7 @@ Command = (
     | DaemonMarkDown
     | DaemonRemove
     | HostMove
+    | RackMove
     | DaemonReleaseDisk
     | DaemonRestoreDisk
     | DaemonMarkLost

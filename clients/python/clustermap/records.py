@@ -75,6 +75,7 @@ _UInt64 = Annotated[int, _make_scalar_reader("Q")]
 _Int64 = Annotated[int, _make_scalar_reader("q")]
 _Bool = Annotated[bool, _make_scalar_reader("B", convert=bool)]
 _Weight = Annotated[float, _make_scalar_reader("Q", convert=lambda millionths: millionths / 1e6)]
+_FailureDomain = Annotated[FailureDomain, _make_scalar_reader("B", convert=("host", "rack", "site").__getitem__)]
 _String = Annotated[str, _read_string]
 _OptionalString = Annotated[str | None, _read_string]
 
@@ -115,6 +116,16 @@ class Daemon(Record):
     former_classes: Annotated[tuple[str, ...], _read_strings] = ()
     peak_weight: _Weight = 0
     replaced_up_from_epoch: _UInt64 = 0
+    site: _OptionalString = None
+    stopped_boot_epoch: _UInt64 = 0
+
+
+@dataclass(frozen=True)
+class Rack(Record):
+    """A rack that is in a site."""
+
+    name: _String
+    site: _String
 
 
 @dataclass(frozen=True)
@@ -130,6 +141,8 @@ class Member(Record):
     id: _UInt32
     address: _String
     lineage: _OptionalString = None
+    site: _OptionalString = None
+    leader_priority: Annotated[int, _make_scalar_reader("I", default=1)] = 1
 
 
 @dataclass(frozen=True)
@@ -177,13 +190,17 @@ class Pool(Record):
     min_size: _UInt32
     erasure_k: _UInt32
     erasure_m: _UInt32
-    failure_domain: Annotated[FailureDomain, _make_scalar_reader("B", convert=lambda index: ("host", "rack")[index])]
+    failure_domain: _FailureDomain
     device_class: _OptionalString
     quota_bytes: _UInt64
     placement_version: Annotated[int, _make_scalar_reader("I", default=1)]
     placement_pg_count: _UInt32 = 0
     is_full: _Bool = False
     former_classes: Annotated[tuple[str, ...], _read_strings] = ()
+    sites: Annotated[tuple[str, ...], _read_strings] = ()
+    copies_per_site: _UInt32 = 0
+    pinned_pg_count: _UInt32 = 0
+    pinned_failure_domain: _FailureDomain = "host"
 
 
 @dataclass(frozen=True)
@@ -214,6 +231,23 @@ class ActingGroup(Record):
 
 
 @dataclass(frozen=True)
+class InstanceLocation:
+    """Where an instance was when the command with the log index `version` first assigned it."""
+
+    instance_id: _String
+    host: _String
+    site: _OptionalString
+    version: _UInt64
+
+
+def _read_instance_locations(table: Any, offset: int) -> tuple[InstanceLocation, ...]:
+    indexes = range(table.VectorLen(offset) if offset else 0)
+    elements = (flatbuffers.Table(table.Bytes, table.Indirect(table.Vector(offset) + 4 * index)) for index in indexes)
+    readers = _FIELD_READERS[InstanceLocation]
+    return tuple(InstanceLocation(*[read(item, item.Offset(field)) for field, read in readers]) for item in elements)
+
+
+@dataclass(frozen=True)
 class Client(Record):
     """`grants` is keyed by pool id. `sections` has a bit for topology, pools and access, or is 0 for all of them."""
 
@@ -224,6 +258,7 @@ class Client(Record):
     owner: _OptionalString = None
     is_assigned: _Bool = False
     instance_ids: Annotated[tuple[str, ...], _read_strings] = ()
+    locations: Annotated[tuple[InstanceLocation, ...], _read_instance_locations] = ()
 
     def admits_instance(self, instance_id: str) -> bool:
         """False if client.assign has restricted the client to other instances."""
@@ -245,6 +280,7 @@ RecordType = TypeVar("RecordType", bound=Record)
 
 KEY_PREFIXES: dict[type[Record], bytes] = {
     Daemon: b"t/daemon/",
+    Rack: b"t/rack/",
     Member: b"t/member/",
     Relay: b"t/relay/",
     Agent: b"t/agent/",
@@ -281,7 +317,7 @@ def _list_field_readers(record_type: type) -> list[tuple[int, _FieldReader]]:
     return [(_FIRST_VTABLE_OFFSET + 2 * index, hint.__metadata__[0]) for index, hint in enumerate(hints)]
 
 
-_FIELD_READERS = {record_type: _list_field_readers(record_type) for record_type in KEY_PREFIXES}
+_FIELD_READERS = {record_type: _list_field_readers(record_type) for record_type in (*KEY_PREFIXES, InstanceLocation)}
 
 
 def _decode_value(record_type: type[RecordType], value: bytes) -> RecordType:

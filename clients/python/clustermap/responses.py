@@ -34,6 +34,7 @@ Daemon = TypedDict(
         "id": int,
         "host": str,
         "rack": str,
+        "site": NotRequired[str],
         "weight": float,
         "device_class": str | None,
         "public_key": str | None,
@@ -180,6 +181,7 @@ RetiredDisk = TypedDict(
         "removed": bool,
         "host": str,
         "rack": str,
+        "site": NotRequired[str],
         "weight": float,
         "device_class": str | None,
         "in": bool,
@@ -206,6 +208,12 @@ class ImportCheckpoint(TypedDict):
     file_digest: str
     prefix_digest: str
     command_digests: NotRequired[str]
+    version: int
+
+
+class RackSite(TypedDict):
+    rack: str
+    site: str
     version: int
 
 
@@ -310,6 +318,7 @@ class Rack(TypedDict):
     daemon_count: int
     up_count: int
     in_count: int
+    site: NotRequired[str]
     hosts: list[Host]
 
 
@@ -748,3 +757,12 @@ class ImportCheckpointChange(TypedDict):
     operation: NotRequired[Literal["put", "delete"]]
     item: ImportCheckpoint | UndecodableItem | None
     previous_item: NotRequired[ImportCheckpoint | UndecodableItem | None]
+
+
+class RackSiteChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["rack"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: RackSite | UndecodableItem | None
+    previous_item: NotRequired[RackSite | UndecodableItem | None]

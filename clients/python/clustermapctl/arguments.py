@@ -87,11 +87,11 @@ DAEMON_IDS = Argument(
     "id", "ids or ranges, such as 7 or 10-19; all or nothing",
     type=values.parse_ids, nargs="+", action=ExtendAction,
 )
-LOCATION_FILTERS = [Argument("--rack", "only this rack"), Argument("--host", "only this host")]
+LOCATION_FILTERS = [Argument(f"--{level}", f"only this {level}") for level in ("site", "rack", "host")]
 POOL_CONFIRMATION = Argument("--confirm", "the pool name again, instead of --yes", metavar="NAME")
 CLIENT = Argument("client", "the client name")
 CLIENT_FILTER = Argument("--client", "only this client")
 BLOCKLIST_ADDRESS = Argument("address", "an IP address or a CIDR range", nargs="?")
-FLAG_SCOPE = Argument("scope", "cluster (default), rack:NAME or host:NAME", nargs="?", default="cluster")
+FLAG_SCOPE = Argument("scope", "cluster (default), site:NAME, rack:NAME or host:NAME", nargs="?", default="cluster")
 MEMBER_ID = make_integer("id", "the member id")
 FAULT_ID = Argument("id", "the fault id, from `fault list`")

@@ -23,8 +23,8 @@ _REQUIRED_COLUMNS: dict[str, Callable[[str], object]] = {
     "rack": str,
     "weight": parse_weight,
 }
-_COLUMNS = _REQUIRED_COLUMNS | {"device_class": str, "public_key": str}
-_HEADER_DESCRIPTION = "id, host, rack, weight and optionally device_class and public_key"
+_COLUMNS = _REQUIRED_COLUMNS | {"site": str, "device_class": str, "public_key": str}
+_HEADER_DESCRIPTION = "id, host, rack, weight and optionally site, device_class and public_key"
 _NON_WHITESPACE = re.compile(r"\S")
 
 

@@ -48,7 +48,8 @@ def _list_record_names(command: Any, includes_location: bool) -> set[str]:
     names |= {f"daemon {daemon_id}" for daemon_id in command.get("daemons", ())}
     names |= {f"pool {name}" for name in [command.get("pool"), command.get("new_name"), *command.get("pools", ())]}
     names |= {f"client {command.get('client')}", command.get("scope", "").replace(":", " ", 1)}
-    names |= {f"{field} {command[field]}" for field in ("host", "rack") if includes_location and field in command}
+    if includes_location:
+        names |= {f"{field} {command[field]}" for field in ("host", "rack", "site") if field in command}
     return names - {"", "cluster", "pool None", "client None"}
 
 

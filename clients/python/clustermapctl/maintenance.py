@@ -1,10 +1,10 @@
-"""Planned downtime of a host or a rack."""
+"""Planned downtime of a host, a rack or a site."""
 
 from typing import Any
 
 from clustermap import RefusedError, RejectedError
 from clustermapctl import arguments as shared
-from clustermapctl import values, views
+from clustermapctl import selection, values, views
 from clustermapctl.declared import COMMAND_ROUTE
 from clustermapctl.operation import EXIT_UNHEALTHY, Argument, Invocation, Operation, UsageError
 from clustermapctl.output import format_names
@@ -12,11 +12,10 @@ from clustermapctl.steps import wait_until
 
 
 def _get_scope(invocation: Invocation) -> str:
-    options = invocation.options
-    scopes = [options.scope, options.host and f"host:{options.host}", options.rack and f"rack:{options.rack}"]
+    scopes = [invocation.options.scope, *map(":".join, selection.list_locations(invocation))]
     given_scopes: list[str] = [scope for scope in scopes if scope]
-    if len(given_scopes) != 1 or not given_scopes[0].startswith(("host:", "rack:")):
-        raise UsageError("expected either --host, --rack, host:NAME or rack:NAME")
+    if len(given_scopes) != 1 or not given_scopes[0].startswith(("host:", "rack:", "site:")):
+        raise UsageError("expected either --host, --rack, --site, host:NAME, rack:NAME or site:NAME")
     return given_scopes[0]
 
 
@@ -60,16 +59,18 @@ def render_outcome(document: Any) -> list[str]:
 
 
 _SCOPE_OPTIONS = [
-    Argument("scope", "host:NAME or rack:NAME, instead of an option", nargs="?"),
+    Argument("scope", "host:NAME, rack:NAME or site:NAME, instead of an option", nargs="?"),
     Argument("--host", "the host", is_field=False),
     Argument("--rack", "the rack", is_field=False),
+    Argument("--site", "the site", is_field=False),
     shared.IF_VERSION,
     shared.REQUEST_ID,
 ]
 
 OPERATIONS = [
     Operation(
-        "maintenance enter", "If a host or rack is safe to stop, keep its daemons from being marked out", COMMAND_ROUTE,
+        "maintenance enter", "If a host, rack or site is safe to stop, keep its daemons from being marked out",
+        COMMAND_ROUTE,
         [*_SCOPE_OPTIONS, shared.make_switch("--force", "skip the check")], enter_maintenance, render_outcome,
         "maintenance.enter",
     ),

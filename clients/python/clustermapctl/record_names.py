@@ -25,6 +25,7 @@ RECORD_KINDS = {
     ),
     "flag": RecordKind("/v1/flags", ("flag", "scope"), (), "flag.set", "flag.unset"),
     "attribute": RecordKind("/v1/attributes", ("scope", "key"), ("scope",), "attribute.set", "attribute.remove"),
+    "rack": RecordKind("/v1/racks", ("rack",), (), "rack.move", "rack.move"),
     "relay": RecordKind("/v1/relays", ("name",), (), "relay.add", "relay.remove"),
     "agent": RecordKind("/v1/agents", ("host",), (), "agent.add", "agent.remove"),
 }

@@ -1,4 +1,4 @@
-"""The selection of daemons by ids, host or rack."""
+"""The selection of daemons by ids, host, rack or site."""
 
 from typing import Any
 
@@ -6,40 +6,50 @@ from clustermapctl import values, writes
 from clustermapctl.arguments import DAEMON_IDS
 from clustermapctl.operation import Argument, Invocation, UsageError
 
+LOCATION_LEVELS = ("host", "rack", "site")
 _ID_SETTINGS: dict[str, Any] = DAEMON_IDS.settings | {"nargs": "*", "default": []}
 ARGUMENTS = [
     Argument("id", DAEMON_IDS.description, **_ID_SETTINGS),
-    Argument("--host", "instead of ids, every daemon of this host", is_field=False),
-    Argument("--rack", "instead of ids, every daemon of this rack", is_field=False),
+    *(
+        Argument(f"--{level}", f"instead of ids, every daemon of this {level}", is_field=False)
+        for level in LOCATION_LEVELS
+    ),
 ]
 
 
 class _EmptyLocationError(UsageError):
-    """The selected host or rack has no daemon."""
+    """The selected host, rack or site has no daemon."""
+
+
+def list_locations(invocation: Invocation) -> list[tuple[str, str]]:
+    """Returns the level and the name of each of the options --host, --rack and --site that is given."""
+    return [(level, name) for level in LOCATION_LEVELS if (name := getattr(invocation.options, level))]
 
 
 def list_selected_ids(invocation: Invocation) -> list[int]:
     options = invocation.options
-    if sum(map(bool, (options.id, options.host, options.rack))) != 1:
-        raise UsageError("expected either daemon ids, --host or --rack")
+    locations = list_locations(invocation)
+    if bool(options.id) + len(locations) != 1:
+        raise UsageError("expected either daemon ids, --host, --rack or --site")
     if options.id:
         return list(dict.fromkeys(options.id))
-    ids = [daemon["id"] for daemon in list_location_daemons(invocation, options.host, options.rack)]
+    ids = [daemon["id"] for daemon in _list_location_daemons(invocation, *locations[0])]
     if len(ids) > values.MAX_BATCH_SIZE:
         raise UsageError(f"the selection has {len(ids)} daemons, and one request takes {values.MAX_BATCH_SIZE}")
     return ids
 
 
 def run_tombstone_command(invocation: Invocation) -> Any:
-    """A removed daemon is in no host, so --host and --rack select tombstones by the location of their latest disk."""
+    """A removed daemon is in no host, so a location selects tombstones by their latest disk."""
     options = invocation.options
-    if not options.id and bool(options.host) != bool(options.rack):
-        field, name = ("host", options.host) if options.host else ("rack", options.rack)
+    if not options.id and len(locations := list_locations(invocation)) == 1:
+        field, name = locations[0]
         items = invocation.client.read_list("/v1/tombstones", {"consistency": "linearizable"})["items"]
-        options.id = [item["id"] for item in items if item["disks"][-1][field] == name] or _list_earlier_ids(invocation)
+        ids = [item["id"] for item in items if item["disks"][-1].get(field) == name]
+        options.id = ids or _list_earlier_ids(invocation)
         if not options.id:
             raise UsageError(f"{field} {name!r} has no tombstone")
-        options.host = options.rack = None
+        setattr(options, field, None)
     return run_command(invocation)
 
 
@@ -61,10 +71,10 @@ def run_command(invocation: Invocation) -> Any:
     return writes.run_daemon_command(invocation)
 
 
-def list_location_daemons(invocation: Invocation, host: str | None, rack: str | None) -> list[Any]:
+def _list_location_daemons(invocation: Invocation, level: str, name: str) -> list[Any]:
     """A stale member could list a host's former daemons."""
-    parameters = {"host": host, "rack": rack, "consistency": "linearizable"}
+    parameters = {level: name, "consistency": "linearizable"}
     daemons: list[Any] = invocation.client.read_list("/v1/daemons", parameters)["items"]
     if not daemons:
-        raise _EmptyLocationError(f"host {host!r} has no daemon" if host else f"rack {rack!r} has no daemon")
+        raise _EmptyLocationError(f"{level} {name!r} has no daemon")
     return daemons

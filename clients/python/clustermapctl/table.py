@@ -65,6 +65,7 @@ _OVERVIEW = [
             default=[], metavar="ID",
         ),
         Argument("--host", "the daemons of this host"), Argument("--rack", "the daemons of this rack"),
+        Argument("--site", "the daemons of this site"),
         Argument("--erase", "their data will be lost, as with `daemon replace`", action="store_true"),
         run=reads.check_safe_to_stop, render=views.render_safety,
     ),

@@ -19,6 +19,7 @@ _AFFECTED_KINDS = {
     "daemon.remove": {"override", "attribute", "flag"},
     "daemon.update": {"override", "attribute", "flag"},
     "host.move": {"daemon", "override", "flag"},
+    "rack.move": {"daemon", "override", "flag"},
     "pool.update": {"pool", "override"},
     "pool.delete": {"client", "override", "attribute"},
     "pool.revoke_grants": {"client"},
@@ -45,7 +46,7 @@ _WRITTEN_FIELDS = {
     "override": "daemons",
     "relay": "address rack",
 }
-_CONTAINER_KINDS = ("daemon", "pool")
+_CONTAINER_KINDS = ("daemon", "pool", "rack")
 # A command that omits one of these fields keeps its value.
 _UNRESTRICTED_VALUES = {"sections": ["topology", "pools", "access"], "rack": ""}
 
@@ -80,6 +81,7 @@ def list_targets(commands: list[Any] | None) -> set[str]:
             continue
         kind = command["type"].partition(".")[0]
         targets |= {format_record_name(kind, command)} if kind in RECORD_KINDS else set()
+        targets |= {format_record_name("rack", command)} if {"rack", "site"} <= command.keys() else set()
         targets |= _AFFECTED_KINDS.get(command["type"], set())
     return targets
 
@@ -224,6 +226,9 @@ def _invert_change(change: Any, is_host_moved: bool, retired_disks: dict[int, An
     if kind == "daemon" and previous and (disk := retired_disks.get(previous["id"])):
         restoration = {"type": "daemon.restore_disk", "id": previous["id"], "epoch": disk["epoch"]}
         commands = [restoration, *_restore_daemon(previous, current or disk, is_host_moved)]
+    elif kind == "rack":
+        site = previous["site"] if previous else ""
+        commands = [{"type": "rack.move", "rack": (previous or current)["rack"], "site": site}]
     elif previous is None:
         confirmation = {"confirm": current["name"]} if kind == "pool" else {}
         commands = [{"type": RECORD_KINDS[kind].removal} | select_identity(kind, current) | confirmation]
@@ -241,7 +246,7 @@ def _invert_change(change: Any, is_host_moved: bool, retired_disks: dict[int, An
 
 
 def _get_order(change: Any) -> int:
-    """A pool or a daemon is restored before the records that refer to it, and deleted after them."""
+    """A pool, a daemon or a rack is restored before the records that refer to it, and deleted after them."""
     is_container, is_deleted = change["kind"] in _CONTAINER_KINDS, change["previous_item"] is None
     return (3 if is_deleted else 1) if is_container else (0 if is_deleted else 2)
 

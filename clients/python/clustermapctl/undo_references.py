@@ -10,11 +10,11 @@ _SCOPED_WRITE_TYPES = ("attribute.set", "flag.set", "maintenance.enter")
 
 
 def list_topology_references(commands: list[Any]) -> list[str]:
-    """Returns the scopes of the daemons, hosts and racks for which `commands` write a dependent record."""
+    """Returns the scopes of the daemons, hosts, racks and sites for which `commands` write a dependent record."""
     scopes = {command.get("scope", "") for command in commands if command["type"] in _SCOPED_WRITE_TYPES}
     overrides = [command for command in commands if command["type"] == "override.set"]
     scopes |= {f"daemon:{daemon_id}" for command in overrides for daemon_id in command["daemons"]}
-    return sorted(scope for scope in scopes if scope.startswith(("daemon:", "host:", "rack:")))
+    return sorted(scope for scope in scopes if scope.startswith(("daemon:", "host:", "rack:", "site:")))
 
 
 def list_repeated_moves(later_commands: list[Any], changes: list[Any]) -> set[str]:
@@ -49,7 +49,7 @@ class TopologyChanges:
 
     def __init__(self) -> None:
         self._recreated_names: set[str] = set()
-        # By "daemon ID" or "host NAME", the epoch and each command that names a location for it.
+        # By "daemon ID", "host NAME" or "rack NAME", the epoch and each command that names a location for it.
         self._locations: dict[str, list[tuple[int | None, Any]]] = {}
 
     def add_commands(self, commands: list[Any], epoch: int | None) -> None:
@@ -61,6 +61,8 @@ class TopologyChanges:
                 self._locations.setdefault(format_record_name("daemon", command), []).append((epoch, command))
             elif command["type"] == "host.move":
                 self._locations.setdefault(f"host {command['host']}", []).append((epoch, command))
+            elif command["type"] == "rack.move":
+                self._locations.setdefault(f"rack {command['rack']}", []).append((epoch, command))
 
     def add_written_names(self, record_names: set[str]) -> None:
         """For a redacted command, which may have recreated each daemon among `record_names`."""
@@ -82,13 +84,13 @@ class TopologyChanges:
         return bool(daemons) and all(self._has_arrived_later(client, daemon, kind) for daemon in daemons)
 
     def _has_arrived_later(self, client: Client, daemon: Any, kind: str) -> bool:
-        """True if a later command may have put `daemon` in its current host or rack, as `kind` selects."""
+        """True if a later command may have put `daemon` in its current host, rack or site, as `kind` selects."""
         if (record_name := format_record_name("daemon", daemon)) in self._recreated_names:
             return True
-        field_names = ("host", "rack") if kind == "rack" else ("host",)
+        field_names = {"host": ("host",), "rack": ("host", "rack"), "site": ("host", "rack", "site")}[kind]
         locations = self._locations.get(record_name, [])
-        if kind == "rack":
-            locations = locations + self._locations.get(f"host {daemon['host']}", [])
+        for level in field_names[:-1]:
+            locations = locations + self._locations.get(f"{level} {daemon[level]}", [])
         locations = [(epoch, command) for epoch, command in locations if command.keys() & field_names]
         # An epoch has only the net effect, which omits a daemon that has left and returned.
         if any(command.get(name, daemon[name]) != daemon[name] for _, command in locations for name in field_names):

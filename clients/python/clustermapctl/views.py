@@ -127,7 +127,7 @@ def render_tree(topology: Any) -> list[str]:
 
     rows = [make_row("cluster", topology)]
     for rack in topology["racks"]:
-        rows.append(make_row(f"  rack {rack['name']}", rack))
+        rows.append(make_row(f"  rack {rack['name']}" + (f" in site {rack['site']}" if "site" in rack else ""), rack))
         for host in rack["hosts"]:
             rows.append(make_row(f"    host {host['name']}", host))
             for daemon in host.get("daemons", []):

@@ -21,5 +21,6 @@
 "GET /v1/tombstones/{id}",
 "GET /v1/checkpoints",
 "GET /v1/checkpoints/{id}",
+"GET /v1/racks",
 "GET /v1/placement",
 "GET /v1/topology",

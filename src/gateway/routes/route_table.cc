@@ -53,7 +53,7 @@ std::vector<Route> make_routes(Components& parts) {
       {"GET /v1/safe-to-stop",
        kPlacement,
        bind_front(handle_safe_to_stop, usage),
-       {"daemons", "host", "rack", "erase"}},
+       {"daemons", "host", "rack", "site", "erase"}},
       {"GET /v1/usage", kPlacement, bind_front(handle_get_usage, usage)},
       {"GET /v1/balance", kPlacement, bind_front(handle_plan_balance, plans), {"step_percent"}},
       {"GET /v1/reweight", kPlacement, bind_front(handle_plan_reweight, plans), {"daemons", "weight", "step_percent"}},

@@ -10,7 +10,7 @@
 namespace clustermap::gateway {
 namespace {
 
-// `name` is `daemons`, `host` or `rack`.
+// `name` is `daemons`, `host`, `rack` or `site`.
 std::vector<uint32_t> select_daemons(const RecordReader& records, const std::string& name, const std::string& value) {
   std::vector<uint32_t> ids;
   if (name == "daemons") {
@@ -24,11 +24,11 @@ std::vector<uint32_t> select_daemons(const RecordReader& records, const std::str
     }
     return ids;
   }
+  const auto get_name = name == "host" ? &fb::Daemon::host : name == "rack" ? &fb::Daemon::rack : &fb::Daemon::site;
   records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view record) {
     const auto* daemon = map::decode_record<fb::Daemon>(record);
-    if (daemon != nullptr && map::to_view(name == "host" ? daemon->host() : daemon->rack()) == value) {
+    if (daemon != nullptr && !value.empty() && map::to_view((daemon->*get_name)()) == value)
       ids.push_back(daemon->id());
-    }
     return true;
   });
   if (ids.empty()) throw Error{ErrorCode::kNotFound, fmt::format("{} {:.128?} has no daemon", name, value), name};
@@ -80,10 +80,12 @@ void respond_from_controller(const UsageServices& services, const ExchangePtr& e
 
 void handle_safe_to_stop(const UsageServices& services, const ExchangePtr& exchange) {
   const Parameters& parameters = exchange->parameters;
-  if (parameters.count("daemons") + parameters.count("host") + parameters.count("rack") != 1) {
-    throw_invalid_parameter("daemons", "or host or rack is required, and only one of them");
+  constexpr std::array kSelectors{"daemons", "host", "rack", "site"};
+  const auto is_given = [&](const char* name) { return parameters.contains(name); };
+  if (std::ranges::count_if(kSelectors, is_given) != 1) {
+    throw_invalid_parameter("daemons", "or host, rack or site is required, and only one of them");
   }
-  const std::string name = parameters.contains("host") ? "host" : parameters.contains("rack") ? "rack" : "daemons";
+  const std::string name = *std::ranges::find_if(kSelectors, is_given);
   const std::vector<uint32_t> ids = select_daemons(services.replica.get_state().records, name, parameters.at(name));
   pb::ControllerQuery query;
   auto& selected_ids = get_boolean(parameters, "erase") ? *query.mutable_destroyed_ids() : *query.mutable_stopped_ids();

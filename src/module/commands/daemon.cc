@@ -1,11 +1,13 @@
 #include <cmath>
 
 #include "map/copies.h"
+#include "map/racks.h"
 #include "module/attributes.h"
 #include "module/capacity.h"
 #include "module/commands/alive_epochs.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/evidence_guard.h"
+#include "module/commands/rack.h"
 #include "module/commands/retired_disks.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
@@ -31,7 +33,8 @@ void set_public_key(fb::DaemonT& daemon, const Command& command) {
 }
 
 Status check_spellings(const Command& command) {
-  for (const std::string_view field : {"host", "rack", "device_class"}) RETURN_IF_ERROR(check_spelling(command, field));
+  for (const std::string_view field : {"host", "rack", "site", "device_class"})
+    RETURN_IF_ERROR(check_spelling(command, field));
   return {};
 }
 
@@ -54,29 +57,29 @@ Status create_daemon(Transaction& transaction, const Command& command) {
   if (!daemon.public_key.empty())
     RETURN_IF_ERROR(check_key_is_not_retired(transaction, daemon.id, command.fields.get_text("public_key")));
   RETURN_IF_ERROR(check_spellings(command));
+  RETURN_IF_ERROR(assign_rack_site(transaction, command, daemon));
   return store_daemon(transaction, daemon);
 }
 
 Status relocate_daemon(Transaction& transaction, const Command& command) {
   auto daemon = load_daemon(transaction, command);
   RETURN_IF_ERROR(daemon);
-  const std::string previous_host = daemon->host;
-  const std::string previous_rack = daemon->rack;
-  daemon->host = command.fields.get_text("host", previous_host);
-  const std::string previous_class = daemon->device_class;
-  daemon->device_class = command.fields.get_text("device_class", previous_class);
+  const fb::DaemonT previous = *daemon;
+  daemon->host = command.fields.get_text("host", previous.host);
+  daemon->device_class = command.fields.get_text("device_class", previous.device_class);
   if (map::may_hold_data(*map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(daemon->id))))
-    map::record_former_class(*daemon, previous_class);
+    map::record_former_class(*daemon, previous.device_class);
   const bool is_whole_host =
-      daemon->host == previous_host && HostRecords::count_keys(make_host_index_prefix(previous_host), 2) == 1;
+      daemon->host == previous.host && HostRecords::count_keys(make_host_index_prefix(previous.host), 2) == 1;
   const fb::Daemon* host_daemon = is_whole_host ? nullptr : find_host_daemon(transaction, daemon->host);
   if (host_daemon != nullptr) daemon->rack = map::to_view(host_daemon->rack());
   daemon->rack = std::string(command.fields.get_text("rack", daemon->rack));
   RETURN_IF_ERROR(check_rack(*daemon, host_daemon));
   RETURN_IF_ERROR(check_spellings(command));
+  RETURN_IF_ERROR(assign_rack_site(transaction, command, *daemon));
   RETURN_IF_ERROR(store_daemon(transaction, *daemon));
   RETURN_IF_ERROR(delete_invalid_overrides(transaction, make_override_index_prefix(daemon->id)));
-  return delete_vacated_scopes(transaction, previous_host, previous_rack);
+  return delete_vacated_scopes(transaction, previous);
 }
 
 Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
@@ -171,7 +174,7 @@ Status remove_daemon(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(transaction.delete_records(make_override_index_prefix(daemon->id)));
   RETURN_IF_ERROR(transaction.delete_record(map::make_daemon_key(daemon->id)));
   RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_daemon_scope(daemon->id)));
-  return delete_vacated_scopes(transaction, daemon->host, daemon->rack);
+  return delete_vacated_scopes(transaction, *daemon);
 }
 
 void estimate_dependent_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
@@ -197,15 +200,17 @@ Status move_host(Transaction& transaction, const Command& command) {
   const fb::Daemon* host_daemon = find_host_daemon(transaction, host);
   if (host_daemon == nullptr) return make_error(kNotFound, "host", "host ", host, " has no daemon");
   RETURN_IF_ERROR(check_version(command, read_host_version(transaction, *host_daemon)));
-  RETURN_IF_ERROR(check_spelling(command, "rack"));
+  RETURN_IF_ERROR(check_spellings(command));
+  const fb::DaemonT previous = map::unpack_record(*host_daemon);
   const auto move_daemon = [&](std::string_view, const fb::Daemon& record) -> Status {
     fb::DaemonT daemon = map::unpack_record(record);
     daemon.rack = command.fields.get_text("rack");
+    RETURN_IF_ERROR(assign_rack_site(transaction, command, daemon));
     RETURN_IF_ERROR(store_daemon(transaction, daemon));
     return delete_invalid_overrides(transaction, make_override_index_prefix(daemon.id));
   };
   RETURN_IF_ERROR(visit_decoded<fb::Daemon>(transaction, make_host_index_prefix(host), move_daemon));
-  return delete_vacated_scopes(transaction, host, map::to_view(host_daemon->rack()));
+  return delete_vacated_scopes(transaction, previous);
 }
 
 void estimate_move_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
@@ -227,6 +232,7 @@ constexpr ValueType kWeight{.kind = ValueType::Kind::kNumber,
                             .validate_value = validate_weight};
 constexpr Field kWeightField{"weight", kWeight, "The capacity"};
 constexpr Field kHostField{"host", kName, "The host name"};
+constexpr Field kSiteField{"site", kName, "The site of that rack (default: its current one, if any)", kOptional};
 constexpr Field kIdFields[] = {kDaemonIdField};
 constexpr Field kCreateFields[] = {
     kDaemonIdField,
@@ -235,6 +241,7 @@ constexpr Field kCreateFields[] = {
     kWeightField,
     {"device_class", kName, "The device class, such as ssd", kOptional},
     {"public_key", kPublicKey, "The public key, which the daemon needs to boot", kOptional},
+    kSiteField,
 };
 constexpr Field kReplaceFields[] = {
     kDaemonIdField,
@@ -250,7 +257,7 @@ constexpr Field kReweightFields[] = {
     kWeightField,
     {"draining", kBoolean, "This is a step towards 0, so the guards count the daemon as drained already", kOptional},
 };
-constexpr Field kMoveFields[] = {kHostField, {"rack", kName, "The new rack"}};
+constexpr Field kMoveFields[] = {kHostField, {"rack", kName, "The new rack"}, kSiteField};
 
 constexpr CommandType kDaemonTypes[] = {
     {.name = "daemon.create",
@@ -318,8 +325,9 @@ constexpr CommandType kDaemonTypes[] = {
     {.name = "daemon.remove",
      .role = Role::kOperator,
      .summary = "Delete a daemon, its attributes and every override that names it",
-     .details = "Its disk gets a tombstone, and it leaves the temporary acting sets. A host or rack without a daemon "
-                "loses its flags and attributes",
+     .details =
+         "Its disk gets a tombstone, and it leaves the temporary acting sets. A host, rack or site without a daemon "
+         "loses its flags and attributes",
      .consequence = "deletes each daemon and the overrides that name it",
      .fields = kIdFields,
      .example = R"({"id": 7})",

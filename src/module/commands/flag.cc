@@ -12,9 +12,9 @@ std::string_view get_scope_name(std::string_view scope) { return scope.substr(sc
 
 Status validate_scope(JsonValue& value) {
   const std::string_view scope = value.text;
-  const bool has_name = scope.starts_with("rack:") || scope.starts_with("host:");
+  const bool has_name = scope.starts_with("site:") || scope.starts_with("rack:") || scope.starts_with("host:");
   if (scope == kClusterScope || (has_name && map::is_valid_name(get_scope_name(scope)))) return {};
-  return make_value_error("cluster, rack:NAME or host:NAME");
+  return make_value_error("cluster, site:NAME, rack:NAME or host:NAME");
 }
 
 Status store_flag(Transaction& transaction, const Command& command, std::string_view name, bool is_maintenance) {
@@ -41,12 +41,8 @@ Status unset_flag(Transaction& transaction, const Command& command) {
 }
 
 Status validate_location_scope(JsonValue& value) {
-  return value.text != kClusterScope && validate_scope(value) ? Status() : make_value_error("rack:NAME or host:NAME");
-}
-
-std::string make_scope_index_prefix(const JsonValue& fields) {
-  const std::string_view scope = fields.get_text("scope");
-  return (scope.starts_with("rack:") ? make_rack_index_prefix : make_host_index_prefix)(get_scope_name(scope));
+  return value.text != kClusterScope && validate_scope(value) ? Status()
+                                                              : make_value_error("site:NAME, rack:NAME or host:NAME");
 }
 
 Status enter_maintenance(Transaction& transaction, const Command& command) {
@@ -55,7 +51,8 @@ Status enter_maintenance(Transaction& transaction, const Command& command) {
       require_safety(transaction, command, abi::ClaimKind::kSafeToMaintain, daemon);
     return transaction.check_work_limits();
   };
-  RETURN_IF_ERROR(visit_decoded<fb::Daemon>(transaction, make_scope_index_prefix(command.fields), guard_daemon));
+  RETURN_IF_ERROR(
+      visit_decoded<fb::Daemon>(transaction, make_scope_index_prefix(command.fields.get_text("scope")), guard_daemon));
   return store_flag(transaction, command, "noout", /*is_maintenance=*/true);
 }
 
@@ -66,22 +63,23 @@ Status exit_maintenance(Transaction& transaction, const Command& command) {
 }
 
 void estimate_maintenance_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
-  estimate.add_records(make_scope_index_prefix(fields));
+  estimate.add_records(make_scope_index_prefix(fields.get_text("scope")));
 }
 
 constexpr ValueType kLocationScope{
-    .kind = ValueType::Kind::kString, .pattern = "^(rack|host):.+$", .validate_value = validate_location_scope};
-constexpr Field kMaintenanceFields[] = {{"scope", kLocationScope, "`rack:NAME` or `host:NAME`"}};
-constexpr ValueType kFlagScope{
-    .kind = ValueType::Kind::kString, .pattern = "^(cluster|rack:.+|host:.+)$", .validate_value = validate_scope};
+    .kind = ValueType::Kind::kString, .pattern = "^(site|rack|host):.+$", .validate_value = validate_location_scope};
+constexpr Field kMaintenanceFields[] = {{"scope", kLocationScope, "`site:NAME`, `rack:NAME` or `host:NAME`"}};
+constexpr ValueType kFlagScope{.kind = ValueType::Kind::kString,
+                               .pattern = "^(cluster|site:.+|rack:.+|host:.+)$",
+                               .validate_value = validate_scope};
 constexpr Field kFlagFields[] = {{"flag", map::kFlagChoice, "The flag"},
-                                 {"scope", kFlagScope, "`cluster`, `rack:NAME` or `host:NAME`"}};
+                                 {"scope", kFlagScope, "`cluster`, `site:NAME`, `rack:NAME` or `host:NAME`"}};
 
 constexpr CommandType kFlagTypes[] = {
     {.name = "flag.set",
      .role = Role::kOperator,
      .summary = "Set a flag",
-     .details = "The rack or host must exist, and loses the flag with its last daemon",
+     .details = "The site, rack or host must exist, and loses the flag with its last daemon",
      .fields = kFlagFields,
      .example = R"({"flag": "noout", "scope": "cluster"})",
      .apply_command = set_flag,
@@ -94,7 +92,7 @@ constexpr CommandType kFlagTypes[] = {
      .apply_command = unset_flag},
     {.name = "maintenance.enter",
      .role = Role::kOperator,
-     .summary = "If a host or rack is safe to stop, keep its daemons from being marked out",
+     .summary = "If a host, rack or site is safe to stop, keep its daemons from being marked out",
      .details = "Sets `noout`. Until `maintenance.exit`, no guard counts on the copies of those daemons",
      .fields = kMaintenanceFields,
      .example = R"({"scope": "host:host7"})",

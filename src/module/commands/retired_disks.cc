@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "map/copies.h"
+#include "map/racks.h"
 #include "map/serving.h"
 #include "map/tombstones.h"
 #include "module/commands/daemon_state.h"
@@ -144,6 +145,7 @@ Status restore_disk(Transaction& transaction, const Command& command) {
   for (const auto& other : std::views::reverse(tombstone.disks)) adopt_later_boot(daemon, *other->daemon);
   tombstone.disks.erase(disk);
   if (current == nullptr) {
+    daemon.site = map::find_rack_site(transaction, daemon.rack);
     RETURN_IF_ERROR(check_new_daemon(transaction, daemon));
   } else if (map::may_hold_data(*current)) {
     add_retired_disk(tombstone, *current, transaction.get_header().epoch, /*is_removal=*/false);

@@ -1,5 +1,6 @@
 #include "map/access.h"
 #include "map/placement.h"
+#include "map/racks.h"
 #include "module/attributes.h"
 #include "module/capacity.h"
 #include "module/invariants.h"
@@ -45,7 +46,10 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
           (device_class.empty() || map::is_valid_name(device_class)));
   const fb::Daemon* host_daemon = find_host_daemon(records, host);
   REQUIRE(host_daemon != nullptr && to_view(host_daemon->rack()) == rack);
-  return previous == nullptr ? Status() : check_overrides(records, make_override_index_prefix(daemon.id()));
+  REQUIRE(to_view(daemon.site()) == map::find_rack_site(records, rack));
+  // No reader needs an override to obey a rule about sites.
+  if (previous == nullptr || has_same_location(daemon, *previous, /*compares_site=*/false)) return {};
+  return check_overrides(records, make_override_index_prefix(daemon.id()));
 }
 
 Status check_deletion(const HostRecords& records, const fb::Daemon& daemon) {
@@ -67,7 +71,10 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Daemon& daemon,
   const std::string id = map::format_key_number(daemon.id());
   const std::string_view host = to_view(daemon.host());
   const std::string_view rack = to_view(daemon.rack());
-  const bool needs_all = other == nullptr || !has_same_location(daemon, *other);
+  const std::string_view site = to_view(daemon.site());
+  const bool needs_all = other == nullptr || !has_same_location(daemon, *other, /*compares_site=*/false);
+  const bool has_moved = needs_all || site != to_view(other->site());
+  if (has_moved && !site.empty()) keys.push_back(make_site_index_prefix(site) + id);
   if (needs_all) {
     keys.push_back(make_host_index_prefix(host) + id);
     keys.push_back(make_rack_index_prefix(rack) + id);
@@ -78,13 +85,14 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Daemon& daemon,
       (other == nullptr || !other->up() || other->features() != daemon.features())) {
     keys.push_back(make_old_daemon_index_prefix(features) + id);
   }
-  if (is_active(daemon) && (needs_all || !is_active(*other))) {
-    keys.push_back(concatenate_text(kActiveIndexPrefix, to_view(daemon.device_class()), "/", rack, "/", host, "/", id));
+  if (is_active(daemon) && (has_moved || !is_active(*other))) {
+    keys.push_back(
+        concatenate_text(kActiveIndexPrefix, to_view(daemon.device_class()), "/", site, "/", rack, "/", host, "/", id));
   }
   if (other == nullptr || get_nominal_weight(daemon) != get_nominal_weight(*other)) {
     keys.push_back(make_weight_index_key(daemon));
   }
-  if (needs_all) append_spelling_keys(keys, daemon, other);
+  if (has_moved) append_spelling_keys(keys, daemon, other);
   if (!needs_all && has_same_addresses(daemon, *other)) return;
   for (const map::IpAddress& address : get_ip_addresses(daemon)) {
     keys.push_back(make_address_index_prefix(address) + id);
@@ -114,6 +122,7 @@ constexpr Field kDaemonParameters[] = {
     kCursor,
     {"host", kName, "Only this host", kOptional},
     {"rack", kName, "Only this rack", kOptional},
+    {"site", kName, "Only this site", kOptional},
     {"device_class", kName, "Only this device class", kOptional},
     {"up", kBoolean, "Only daemons that are up, or down", kOptional},
     {"in", kBoolean, "Only daemons that are in, or out", kOptional},
@@ -145,8 +154,19 @@ void append_index_keys(std::vector<std::string>& keys, const fb::DaemonSource& s
 constexpr RecordRules<fb::DaemonSource> kDaemonSourceRules{
     .prefix = map::kDaemonSourcePrefix, .check_record = check_record, .append_index_keys = append_index_keys};
 
+Status check_record(const HostRecords&, std::string_view key, const fb::Rack& rack, const fb::Rack*) {
+  REQUIRE(key == map::make_rack_key(to_view(rack.name())) && map::is_valid_name(to_view(rack.site())));
+  return {};
+}
+
+constexpr Route kRackRoutes[] = {
+    {"/v1/racks", "List the racks that are in a site", kPageParameters, list_all_records<map::kRackPrefix>}};
+constexpr RecordRules<fb::Rack> kRackRules{
+    .prefix = map::kRackPrefix, .check_record = check_record, .routes = kRackRoutes};
+
 }  // namespace
 
+const RecordKind kRackKind = make_record_kind<fb::Rack, kRackRules>();
 const RecordKind kDaemonKind = make_record_kind<fb::Daemon, kDaemonRules>();
 const RecordKind kDaemonSourceKind = make_record_kind<fb::DaemonSource, kDaemonSourceRules>();
 

@@ -18,7 +18,8 @@ bool is_daemon_selected(const JsonValue& parameters, std::string_view value) {
     return parameters.get_number(name, state) == state;
   };
   return matches_state("up", daemon->up()) && matches_state("in", daemon->is_in()) &&
-         matches_text("rack", daemon->rack()) && matches_text("device_class", daemon->device_class());
+         matches_text("rack", daemon->rack()) && matches_text("site", daemon->site()) &&
+         matches_text("device_class", daemon->device_class());
 }
 
 // Returns the hosts whose summaries match the filters, or nullopt if they have so many daemons that a scan is cheaper.
@@ -64,6 +65,8 @@ Status list_daemons(const Query& query) {
   if (!host.empty()) return list_records(query, make_host_index_prefix(host), is_daemon_selected);
   const std::string_view rack = query.parameters.get_text("rack");
   if (!rack.empty()) return list_records(query, make_rack_index_prefix(rack), is_daemon_selected);
+  const std::string_view site = query.parameters.get_text("site");
+  if (!site.empty()) return list_records(query, make_site_index_prefix(site), is_daemon_selected);
   if (const auto hosts = find_matching_hosts(query)) return list_host_daemons(query, *hosts);
   return list_records(query, map::kDaemonPrefix, is_daemon_selected);
 }

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "map/racks.h"
 #include "module/host_summary.h"
 #include "module/queries/query.h"
 
@@ -7,6 +8,7 @@ namespace clustermap::module {
 namespace {
 
 struct Rack {
+  std::string site;
   fb::HostSummaryT summary;
   std::map<std::string, fb::HostSummaryT> hosts;
 };
@@ -21,6 +23,7 @@ void write_summary(map::JsonWriter& writer, const fb::HostSummaryT& summary) {
 void write_rack(map::JsonWriter& writer, std::string_view name, const Rack& rack) {
   writer.begin_object();
   writer.write_field("name", name);
+  if (!rack.site.empty()) writer.write_field("site", std::string_view(rack.site));
   write_summary(writer, rack.summary);
   writer.write_key("hosts").begin_array();
   for (const auto& [host_name, host] : rack.hosts) {
@@ -44,7 +47,10 @@ Status read_topology(const Query& query) {
     const HostSummaryKey names = parse_summary_key(key);
     Rack& rack = racks[std::string(names.rack)];
     fb::HostSummaryT& host = rack.hosts[std::string(names.host)];
-    if (rack.summary.daemon_count == 0) response_bytes += kSummaryBytes + names.rack.size();
+    if (rack.summary.daemon_count == 0) {
+      rack.site = map::find_rack_site(query.records, names.rack);
+      response_bytes += kSummaryBytes + names.rack.size() + rack.site.size();
+    }
     if (host.daemon_count == 0) response_bytes += kSummaryBytes + names.host.size();
     const fb::HostSummaryT summary = map::unpack_record(record);
     for (fb::HostSummaryT* sum : {&cluster, &rack.summary, &host}) add_summary(*sum, summary);

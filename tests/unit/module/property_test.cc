@@ -67,7 +67,8 @@ TEST(PropertyTest, GeneratorAppliesEveryCommandType) {
   std::set<json> unapplied_types;
   for (const SampleCommand& sample : make_sample_commands()) unapplied_types.insert(sample.body["type"]);
   TestMap map;
-  for (uint64_t seed = 0; seed < 6000; ++seed) {
+  // Each new sample shifts the draws, and a few types apply only after a rare sequence.
+  for (uint64_t seed = 0; seed < (unapplied_types.empty() ? 6000 : 60'000); ++seed) {
     if (seed % 300 == 0) map = make_small_map();
     map.timestamp_ms += 1000;
     const auto [principal, body] = generate_valid_command(seed);
