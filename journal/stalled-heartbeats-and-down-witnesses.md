@@ -1,6 +1,6 @@
 # Stalled heartbeats and down witnesses
 
-Status: current. Two tests failed at a load average of 200 on 32 cores.
+Status: partly superseded by `missing-heartbeats-are-no-evidence.md`. Two tests failed at a load average of 200 on 32 cores.
 
 ## Both halves of an even split went down
 

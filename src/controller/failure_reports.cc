@@ -77,8 +77,7 @@ class FailureReports::Evaluation {
     std::string_view host;
     std::string_view rack;
     bool is_outranked = false;
-    bool is_settled_minority = false;
-    bool is_stalled = false;  // Its mask lacks even its own witness, so it has stopped sending heartbeats.
+    PartitionSides::Durations durations;
     bool is_target = false;
     bool has_failed = false;
     // The reports against it, apart from those of daemons that are down or outranked.
@@ -92,6 +91,7 @@ class FailureReports::Evaluation {
     std::optional<ServiceTime> last_accusing_send_time;
 
     bool is_up() const { return record != nullptr && record->up(); }
+    bool is_settled_minority() const { return durations.in_minority >= PartitionSides::kSettledDuration; }
   };
 
   Daemon& get_daemon(DaemonId id) {
@@ -104,8 +104,7 @@ class FailureReports::Evaluation {
     daemon.host = to_view(daemon.record->host());
     daemon.rack = to_view(daemon.record->rack());
     daemon.is_outranked = sides_.is_outranked(id);
-    daemon.is_settled_minority = sides_.is_settled_minority(id);
-    daemon.is_stalled = sides_.has_empty_mask(id) && witnesses_.get_mask(*daemon.record) != 0;
+    daemon.durations = sides_.get_durations(id);
     return daemon;
   }
 
@@ -175,7 +174,8 @@ class FailureReports::Evaluation {
       Daemon& daemon = get_daemon(id);
       if (daemon.is_up() && sides_.is_cut_off(*daemon.record)) fail_daemon(daemon);
       if (!daemon.is_up() && daemon.is_outranked) verdict_.isolated_ids.insert(id);
-      verdict_.is_busy |= daemon.is_up() && (daemon.is_outranked || !daemon.is_settled_minority);
+      verdict_.is_busy |= daemon.is_up() &&
+                          (daemon.is_outranked || daemon.durations.without_majority < PartitionSides::kSettledDuration);
       const bool is_loser = daemon.has_failed || verdict_.isolated_ids.contains(id);
       if (is_loser && !sides_.has_majority_side()) split_loser_ids_.insert(id);
     }
@@ -236,12 +236,15 @@ class FailureReports::Evaluation {
 
   // Where no side has a majority, nobody has a proof. The reports between daemons that no side outranks take its place.
   // An outranked target cannot oppose them, and may only seem outranked while masks are in transit, so it is left to
-  // PartitionSides::is_cut_off(). A stalled reporter's library only repeats what was reported before the stall.
+  // PartitionSides::is_cut_off(). A stalled target may be on any side, so the reporter's own must be known to be the
+  // highest.
   static bool is_counted(const Accusation& accusation, const Daemon& target) {
     const Daemon& reporter = *accusation.reporter;
     if (reporter.has_failed || target.has_failed) return false;
-    return accusation.report->proof_mask != 0 ||
-           (reporter.is_settled_minority && !reporter.is_stalled && target.is_settled_minority && !target.is_outranked);
+    if (accusation.report->proof_mask != 0) return true;
+    if (target.durations.stalled >= PartitionSides::kSettledDuration)
+      return reporter.durations.in_minority >= PartitionSides::kMaskLifetime;
+    return reporter.is_settled_minority() && target.is_settled_minority() && !target.is_outranked;
   }
 
   ServiceTime get_counted_duration(const Report& report) const {
@@ -365,7 +368,7 @@ class FailureReports::Evaluation {
     for (const Daemon* target : targets_) {
       if (target->has_failed) continue;
       for (const auto& [reporter, report] : target->void_accusations) {
-        const bool has_proof = report->proof_mask != 0 || (reporter->is_settled_minority && !reporter->is_outranked);
+        const bool has_proof = report->proof_mask != 0 || (reporter->is_settled_minority() && !reporter->is_outranked);
         const std::string_view first_host = first_reported_hosts.try_emplace(reporter->id, target->host).first->second;
         if (has_proof || first_host != target->host || required_host_count_ == 1)
           verdict_.isolated_ids.insert(reporter->id);
@@ -434,7 +437,9 @@ void FailureReports::add_notice(const Origin& origin, const pb::DaemonNotice& no
   const map::WitnessSet set = read_witness_set();
   const bool is_current = has_status && set.get_count() > 0 && notice.witness_status().sequence() == witness_sequence_;
   if (is_current) {
-    sides_.add_mask(set, origin.sender, notice.witness_status().answered_mask(), origin.send_time);
+    const pb::DaemonNotice::WitnessStatus& status = notice.witness_status();
+    sides_.add_mask(set, origin.sender, {status.answered_mask(), status.unknown_mask(), status.is_stalled()},
+                    origin.send_time);
   }
   if (has_status) {
     proofless_ids_.erase(origin.sender.id());
@@ -495,7 +500,8 @@ bool FailureReports::is_mask_unjudged(DaemonId id, const pb::DaemonNotice& notic
   if (!notice.has_witness_status()) return false;
   const map::WitnessSet set(records_);
   if (notice.witness_status().sequence() != set.get_sequence()) return true;
-  return !set.is_majority(notice.witness_status().answered_mask()) && !sides_.is_ranked_minority(id);
+  return !set.is_majority(notice.witness_status().answered_mask()) &&
+         sides_.get_durations(id).without_majority < PartitionSides::kMaskLifetime;
 }
 
 void FailureReports::clear_notices() {

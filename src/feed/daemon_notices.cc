@@ -160,10 +160,10 @@ void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now)
 bool DaemonNotices::is_beacon_due(const RecordReader& records, TimePoint now) {
   repeats_since_beacon_ = (repeats_since_beacon_ + 1) % kRepeatsPerBeacon;
   if (repeats_since_beacon_ == 0) return true;
-  const std::optional<map::WitnessMask> mask = heartbeats_.get_answered_mask(records, now);
-  if (!mask) return false;
+  const std::optional<map::WitnessStatus> status = heartbeats_.get_witness_status(records, now);
+  if (!status) return false;
   const map::WitnessSet set(records);
-  if (lacks_majority_ || !set.is_majority(*mask)) return true;
+  if (lacks_majority_ || !set.is_majority(status->answered_mask)) return true;
   if (majority_beacon_count_ > 0) {
     --majority_beacon_count_;
     return true;
@@ -197,11 +197,13 @@ void DaemonNotices::send_report(const RecordReader& records, DaemonId target_id,
 }
 
 void DaemonNotices::send_notice(const RecordReader& records, pb::DaemonNotice notice, TimePoint now) {
-  if (const std::optional<map::WitnessMask> mask = heartbeats_.get_answered_mask(records, now)) {
+  if (const std::optional<map::WitnessStatus> status = heartbeats_.get_witness_status(records, now)) {
     const map::WitnessSet set(records);
     notice.mutable_witness_status()->set_sequence(set.get_sequence());
-    notice.mutable_witness_status()->set_answered_mask(*mask);
-    lacks_majority_ = !set.is_majority(*mask);
+    notice.mutable_witness_status()->set_answered_mask(status->answered_mask);
+    notice.mutable_witness_status()->set_unknown_mask(status->unknown_mask);
+    notice.mutable_witness_status()->set_is_stalled(status->is_stalled);
+    lacks_majority_ = !set.is_majority(status->answered_mask);
     if (lacks_majority_) majority_beacon_count_ = kWithdrawalSendCount;
   }
   sender_(notice);

@@ -101,7 +101,7 @@ bool HeartbeatLog::record_heartbeat(const RecordReader& records, DaemonId peer_i
     if (!unanswered.pending_time && send_time >= unanswered.majority_time) unanswered.pending_time = now;
   }
   if (set.get_mask(*peer) == 0) return false;
-  update_witnesses(set, *peer, send_time, is_answered);
+  update_witnesses(set, *peer, send_time, is_answered, now);
   if (is_answered) answer_times_[peer_id] = std::max(answer_times_[peer_id], send_time);
   if (answer_times_.size() > 2 * map::kMaxWitnessCount * map::kMaxDaemonsPerWitness)
     std::erase_if(answer_times_, [now](const auto& item) { return item.second < now - kAnswerLifetime; });
@@ -113,16 +113,27 @@ bool HeartbeatLog::record_heartbeat(const RecordReader& records, DaemonId peer_i
   return true;
 }
 
-std::optional<map::WitnessMask> HeartbeatLog::get_answered_mask(const RecordReader& records, TimePoint now) const {
+std::optional<map::WitnessStatus> HeartbeatLog::get_witness_status(const RecordReader& records, TimePoint now) const {
   const std::lock_guard lock(mutex_);
   if (!last_heartbeat_time_) return std::nullopt;
   const map::WitnessSet set(records);
   if (set.get_count() == 0) return std::nullopt;
-  return *last_heartbeat_time_ < now - kAnswerLifetime ? 0 : get_mask_since(records, set, now - kAnswerLifetime);
+  if (*last_heartbeat_time_ < now - kAnswerLifetime) return {{.unknown_mask = set.get_full_mask(), .is_stalled = true}};
+  map::WitnessStatus status{.answered_mask = get_mask_since(records, set, now - kAnswerLifetime)};
+  for (size_t index = 0; index < set.get_count(); ++index) {
+    if ((status.answered_mask >> index & 1) != 0) continue;
+    const auto entry = witnesses_.find(set.get_scope(index));
+    const bool is_unreachable = entry != witnesses_.end() &&
+                                entry->second.unanswered_end_time >= now - kMaxHeartbeatGap &&
+                                entry->second.unanswered_start_time <= now - kMinUnansweredDuration;
+    if (!is_unreachable) status.unknown_mask |= map::WitnessMask{1} << index;
+  }
+  return status;
 }
 
 bool HeartbeatLog::reaches_majority(const RecordReader& records, TimePoint now) const {
-  return map::WitnessSet(records).is_majority(get_answered_mask(records, now).value_or(0));
+  const std::optional<map::WitnessStatus> status = get_witness_status(records, now);
+  return status && map::WitnessSet(records).is_majority(status->answered_mask);
 }
 
 bool HeartbeatLog::has_lease(const RecordReader& records, TimePoint now) const {
@@ -175,10 +186,15 @@ map::WitnessMask HeartbeatLog::get_mask_since(const RecordReader& records, const
 
 // An answer from any daemon of a witness counts. The outcome of a listed daemon also selects the next ones to list.
 void HeartbeatLog::update_witnesses(const map::WitnessSet& set, const fb::Daemon& peer, TimePoint send_time,
-                                    bool is_answered) {
+                                    bool is_answered, TimePoint now) {
   for (map::WitnessMask mask = set.get_mask(peer); mask != 0; mask &= mask - 1) {
     Witness& witness = get_witness(set.get_scope(std::countr_zero(mask)));
-    if (is_answered) witness.answer_time = std::max(witness.answer_time, send_time);
+    if (is_answered) {
+      witness.answer_time = std::max(witness.answer_time, send_time);
+    } else {
+      if (witness.unanswered_end_time < send_time - kMaxHeartbeatGap) witness.unanswered_start_time = send_time;
+      witness.unanswered_end_time = now;
+    }
     auto& listed = witness.listed_daemons;
     const auto entry = std::ranges::find(listed, peer.id(), &std::pair<DaemonId, size_t>::first);
     if (entry == listed.end() || (is_answered && witness.is_answering)) continue;

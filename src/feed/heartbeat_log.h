@@ -26,6 +26,11 @@ class HeartbeatLog {
   // timeout of 1 s, its renewal takes at most 4 s.
   static constexpr Duration kProofLifetime = std::chrono::seconds(5);
 
+  // A witness is unreachable once heartbeats to it have been unanswered for kMinUnansweredDuration, and until none has
+  // ended for kMaxHeartbeatGap. With one heartbeat per second, that begins when its last answer expires.
+  static constexpr Duration kMinUnansweredDuration = std::chrono::seconds(1);
+  static constexpr Duration kMaxHeartbeatGap = std::chrono::milliseconds(1500);
+
   // Consecutive daemons of a witness are on different hosts, so one failed host costs one round of heartbeats.
   static constexpr size_t kFailoverDaemonCount = 3;
   static constexpr size_t kPanelSize = 3;
@@ -42,10 +47,8 @@ class HeartbeatLog {
   bool record_heartbeat(const RecordReader& records, DaemonId peer_id, TimePoint send_time, bool is_answered,
                         TimePoint now);
 
-  // Returns the witnesses that have answered within kAnswerLifetime, and those that contain this daemon unless its
-  // heartbeats have stopped, as when the application hangs. Returns nullopt
-  // if no heartbeat was ever recorded, or if the map has no witnesses.
-  std::optional<map::WitnessMask> get_answered_mask(const RecordReader& records, TimePoint now) const;
+  // Returns nullopt if no heartbeat was ever recorded, or if the map has no witnesses.
+  std::optional<map::WitnessStatus> get_witness_status(const RecordReader& records, TimePoint now) const;
   bool reaches_majority(const RecordReader& records, TimePoint now) const;
   // Whether, in a majority of the witnesses, most of this daemon's *panel* has answered within kAnswerLifetime. A panel
   // is three daemons that only the map and `own_id` determine. Any daemon that answers would not do: an acting set that
@@ -60,7 +63,10 @@ class HeartbeatLog {
  private:
   struct Witness {
     TimePoint answer_time = TimePoint::min();  // When the latest answered heartbeat was sent.
-    size_t offset = 0;                         // From this daemon's default index in the witness's daemons.
+    // When the first of the uninterrupted unanswered heartbeats was sent, and when the last has ended.
+    TimePoint unanswered_start_time{};
+    TimePoint unanswered_end_time = TimePoint::min();
+    size_t offset = 0;  // From this daemon's default index in the witness's daemons.
     bool is_answering = true;
     std::vector<std::pair<DaemonId, size_t>> listed_daemons;  // With their offsets.
   };
@@ -78,7 +84,8 @@ class HeartbeatLog {
   // The caller of these functions holds `mutex_`.
   Witness& get_witness(std::string_view scope);
   map::WitnessMask get_mask_since(const RecordReader& records, const map::WitnessSet& set, TimePoint start_time) const;
-  void update_witnesses(const map::WitnessSet& set, const fb::Daemon& peer, TimePoint send_time, bool is_answered);
+  void update_witnesses(const map::WitnessSet& set, const fb::Daemon& peer, TimePoint send_time, bool is_answered,
+                        TimePoint now);
   // Returns whether a proof has become valid.
   bool confirm_unanswered_peers(const RecordReader& records, const map::WitnessSet& set, TimePoint now);
 

@@ -26,6 +26,13 @@ inline constexpr std::string_view kHostScopePrefix = "host:";
 // Bit i stands for the witness with index i. A mask is meaningful only together with the set's sequence.
 using WitnessMask = uint32_t;
 
+// What a daemon's recent heartbeats show. It cannot reach the witnesses that are in neither mask.
+struct WitnessStatus {
+  WitnessMask answered_mask = 0;  // These have answered, or contain the daemon.
+  WitnessMask unknown_mask = 0;   // It has sent too few heartbeats to these, or none.
+  bool is_stalled = false;        // Its heartbeats have stopped, as when the application hangs. All are then unknown.
+};
+
 // A view of the record at kWitnessSetKey, which is valid for as long as that record. It is empty if the record is
 // absent or malformed.
 class WitnessSet {

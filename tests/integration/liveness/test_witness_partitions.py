@@ -39,7 +39,6 @@ class Fleet(contextlib.ExitStack):
         self._are_peers = are_peers
         self._unanswered_counts = collections.Counter()
         self._subscribers = []
-        self._round_count = 0
         for daemon_id in DAEMON_IDS:
             seed = create_daemon(cluster, daemon_id, rack=f"rack{get_rack(daemon_id)}").private_key
             subscriber = Subscriber(cluster.client_config_file, Credentials(seed, daemon_id=daemon_id))
@@ -48,16 +47,15 @@ class Fleet(contextlib.ExitStack):
         for process in self.processes:
             process.start_boot(["192.0.2.1:6800"])
         self.lock = threading.Lock()
+        self._has_sent_heartbeats = False
         self._is_stopping = threading.Event()
         thread = threading.Thread(target=self._run_daemons)
         thread.start()
         self.callback(thread.join)
         self.callback(self._is_stopping.set)
-        wait_until(lambda: not self.list_down_ids(), "the boots")
+        # Until its first heartbeat to any peer, a daemon counts as a program that sends no proofs.
+        wait_until(lambda: self._has_sent_heartbeats and not self.list_down_ids(), "the boots")
         wait_for_witnesses(self.member, RACK_COUNT)
-        # The promises are for daemons that probe the witnesses, so the faults start only once all of them do.
-        last_round = self._round_count + 2 * MAX_UNANSWERED_COUNT
-        wait_until(lambda: self._round_count >= last_round, "heartbeats to the witnesses")
         self.boot_epochs = self.list_boot_epochs()
 
     def list_down_ids(self):
@@ -93,7 +91,7 @@ class Fleet(contextlib.ExitStack):
                         pass
                     if daemon_id not in self.hung_ids:
                         self._send_heartbeats(daemon_id)
-            self._round_count += 1
+            self._has_sent_heartbeats = True
 
     def _send_heartbeats(self, daemon_id):
         process = self.processes[daemon_id]

@@ -72,6 +72,7 @@ SimulatedFleet::SimulatedFleet(const FleetShape& shape, uint64_t seed)
     process.phase = random_engine() % (1s / kStep) * kStep;
     process.notices.request_boot(daemon.record.addresses);
   }
+  if (!shape.has_witnesses) return;
   // The first scan selects the witnesses, and the second finds that selection steady.
   for (int count = 0; count < 2; ++count) tracker_.scan_daemons(now);
   apply_commands(tracker_.get_witness_changes());
@@ -85,8 +86,23 @@ void SimulatedFleet::add_peers(DaemonId id, DaemonId peer_id) {
   daemons[peer_id].peer_ids.insert(id);
 }
 
+void SimulatedFleet::rename_rack(uint32_t rack) {
+  for (Daemon& daemon : daemons) {
+    if (daemon.rack != rack) continue;
+    daemon.record.rack += "-renamed";
+    store_daemon(daemon.record.id);
+  }
+}
+
+const RecordSet& SimulatedFleet::get_held_records(DaemonId id) const {
+  if (daemons[id].map_delay == 0s) return records;
+  const auto next = past_records_.upper_bound(now - daemons[id].map_delay);
+  return (next == past_records_.begin() ? next : std::prev(next))->second;
+}
+
 void SimulatedFleet::run_for(ServiceTime duration) {
   for (const ServiceTime end_time = now + duration; now < end_time; now += kStep) {
+    if (std::exchange(has_changed_records_, false)) past_records_.emplace(now, records);
     for (DaemonId id = 0; id < daemons.size(); ++id) run_daemon(id);
     run_controller();
   }
@@ -122,12 +138,14 @@ void SimulatedFleet::run_daemon(DaemonId id) {
   const Daemon& daemon = daemons[id];
   Process& process = *processes_[id];
   const feed::TimePoint time = get_clock_time();
-  if ((now + process.phase) % feed::DaemonNotices::kRepeatInterval == 0s) process.notices.repeat_notices(records, time);
+  const RecordSet& held_records = get_held_records(id);
+  if ((now + process.phase) % feed::DaemonNotices::kRepeatInterval == 0s)
+    process.notices.repeat_notices(held_records, time);
   if (daemon.is_hung || daemon.is_stalled || (now + process.phase) % heartbeat_interval != 0s) return;
   for (const auto& [peer_id, send_time] : std::exchange(process.unanswered_heartbeats, {}))
     finish_heartbeat(id, peer_id, send_time, false);
   std::vector<DaemonId> probed_ids;
-  if (daemon.probes_witnesses) probed_ids = process.notices.get_heartbeats().list_witness_daemons(records);
+  if (daemon.probes_witnesses) probed_ids = process.notices.get_heartbeats().list_witness_daemons(held_records);
   const ptrdiff_t witness_count = std::ssize(probed_ids);
   for (const DaemonId peer_id : daemon.peer_ids) {
     if (daemons[peer_id].record.up &&
@@ -146,16 +164,17 @@ void SimulatedFleet::run_daemon(DaemonId id) {
 void SimulatedFleet::finish_heartbeat(DaemonId id, DaemonId peer_id, feed::TimePoint send_time, bool is_answered) {
   Process& process = *processes_[id];
   const feed::TimePoint time = get_clock_time();
+  const RecordSet& held_records = get_held_records(id);
   if (daemons[id].probes_witnesses &&
-      process.notices.get_heartbeats().record_heartbeat(records, peer_id, send_time, is_answered, time)) {
-    process.notices.send_witness_changes(records, time);
+      process.notices.get_heartbeats().record_heartbeat(held_records, peer_id, send_time, is_answered, time)) {
+    process.notices.send_witness_changes(held_records, time);
   }
   if (!daemons[id].peer_ids.contains(peer_id)) return;
   if (is_answered) {
     const auto count = process.unanswered_counts.extract(peer_id);
     if (count && count.mapped() >= kMaxUnansweredCount) process.notices.withdraw_report(peer_id);
   } else if (++process.unanswered_counts[peer_id] == kMaxUnansweredCount) {
-    process.notices.report_failure(records, peer_id, time);
+    process.notices.report_failure(held_records, peer_id, time);
   }
 }
 
@@ -182,6 +201,7 @@ void SimulatedFleet::run_controller() {
 
 void SimulatedFleet::apply_commands(const controller::CommandBodies& bodies) {
   ++epoch_;
+  has_changed_records_ |= !bodies.empty();
   for (const std::string& body : bodies) {
     const auto command = nlohmann::json::parse(body);
     if (command["type"] == "witness.set") return store_witnesses(records, command["witnesses"], epoch_);
@@ -202,6 +222,7 @@ void SimulatedFleet::apply_commands(const controller::CommandBodies& bodies) {
 }
 
 void SimulatedFleet::store_daemon(DaemonId id) {
+  has_changed_records_ = true;
   records.put_record(map::make_daemon_key(id), map::encode_record(daemons[id].record));
 }
 

@@ -19,11 +19,12 @@ struct FleetShape {
   uint32_t hosts_per_rack = 2;
   uint32_t daemons_per_host = 1;
   uint32_t extra_host_count = 0;  // Further hosts of the first rack.
+  bool has_witnesses = true;      // Otherwise the controller selects them in the first seconds of the run.
 };
 
 // Runs the library's DaemonNotices and HeartbeatLog for each daemon, and the controller's LivenessTracker and
 // BatchSchedule, in simulated time. It models the storage system's heartbeats, both networks, and the module without
-// its guards. Every daemon holds the newest map, and none sends status reports.
+// its guards. No daemon sends status reports.
 class SimulatedFleet {
  public:
   static constexpr ServiceTime kStep{100};
@@ -40,6 +41,7 @@ class SimulatedFleet {
     bool reaches_service = true;
     bool loses_all_reports = false;
     ServiceTime notice_delay{};
+    ServiceTime map_delay{};  // It holds the map of that long ago.
     int down_count = 0;
     std::optional<ServiceTime> first_down_time;
   };
@@ -48,6 +50,8 @@ class SimulatedFleet {
   ~SimulatedFleet();
 
   void add_peers(DaemonId id, DaemonId peer_id);
+  // Changes only the records, so `Daemon::rack` stays.
+  void rename_rack(uint32_t rack);
   void run_for(ServiceTime duration);
   // The controller forgets all notices.
   void change_leader() { tracker_.clear_notices(now); }
@@ -73,6 +77,7 @@ class SimulatedFleet {
   };
 
   feed::TimePoint get_clock_time() const { return feed::TimePoint(std::chrono::hours(1) + now); }
+  const RecordSet& get_held_records(DaemonId id) const;
   void send_notice(DaemonId id, const pb::DaemonNotice& notice);
   void run_daemon(DaemonId id);
   void finish_heartbeat(DaemonId id, DaemonId peer_id, feed::TimePoint send_time, bool is_answered);
@@ -82,7 +87,9 @@ class SimulatedFleet {
 
   std::vector<std::string> site_names_;
   std::vector<std::unique_ptr<Process>> processes_;
-  std::multimap<ServiceTime, Notice> notices_;  // By arrival time.
+  std::multimap<ServiceTime, Notice> notices_;     // By arrival time.
+  std::map<ServiceTime, RecordSet> past_records_;  // As at the start of each step that followed a change.
+  bool has_changed_records_ = false;
   controller::LivenessTracker tracker_;
   controller::BatchSchedule failure_schedule_, boot_schedule_;
   EpochNumber epoch_ = 1;
