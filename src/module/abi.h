@@ -75,8 +75,9 @@ struct CommandTraits {
   bool needs_exact_epoch = false;
   bool sets_token_lifetime = false;
   bool may_vacate_scope = false;
+  uint32_t subject_hash = 0;
 
-  // A batch has the traits of each of its commands.
+  // A batch has the traits of each of its commands, and the subject of the first.
   CommandTraits& operator|=(const CommandTraits& other) {
     needs_exact_epoch |= other.needs_exact_epoch;
     sets_token_lifetime |= other.sets_token_lifetime;

@@ -38,6 +38,21 @@ Status authorize_command(Role role, const CommandType& type) {
                     map::kRoleNames[static_cast<size_t>(type.role)]);
 }
 
+// FNV-1a of the first field that names what the valid `command` concerns, or 0. A fence and an assignment of one client
+// have the same subject.
+uint32_t compute_subject_hash(const JsonValue& command) {
+  constexpr uint32_t kOffsetBasis = 2'166'136'261;
+  constexpr uint32_t kPrime = 16'777'619;
+  for (const std::string_view name : {"client", "name", "id", "pool", "host", "address", "scope"}) {
+    const JsonValue* field = command.find_member(name);
+    if (field == nullptr) continue;
+    uint32_t hash = (kOffsetBasis ^ static_cast<uint32_t>(field->number)) * kPrime;
+    for (const char byte : field->text) hash = (hash ^ static_cast<uint8_t>(byte)) * kPrime;
+    return std::max<uint32_t>(hash, 1);
+  }
+  return 0;
+}
+
 // One request. A single command is handled as a batch of one, so batch boundaries change only what the guards judge
 // together.
 class Execution {
@@ -86,7 +101,7 @@ class Execution {
   }
 
   void declare_traits() const {
-    abi::CommandTraits traits;
+    abi::CommandTraits traits{.subject_hash = commands_.empty() ? 0 : compute_subject_hash(*commands_[0].fields)};
     for (const auto& [type, fields] : commands_) {
       if (type->get_traits != nullptr) traits |= type->get_traits(*fields);
     }

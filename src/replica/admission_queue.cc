@@ -52,25 +52,27 @@ AdmissionQueue::Ticket::Ticket(const pb::Command& command)
       size_bytes_(command.body().size() + command.description().size()),
       // A dry run that ends in a conflict omits writes that the command may make in the log.
       published_bytes_(std::max<uint64_t>(command.published_bytes(), command.body().size())),
+      subject_hash_(command.traits().subject_hash()),
       waits_for_placement_hold_(command.may_move_pg() && !command.is_priority()) {}
 
-AdmissionQueue::Flow& AdmissionQueue::get_flow(const std::string& principal, bool is_priority, bool is_repetition) {
-  const std::tuple key(principal, is_priority, is_repetition);
+AdmissionQueue::Flow& AdmissionQueue::get_flow(const std::string& principal, bool is_priority, FaultClass fault_class) {
+  const std::tuple key(principal, is_priority, fault_class);
   auto entry = flows_.find(key);
   if (entry == flows_.end()) {
     const FaultBudget budget(static_cast<double>(settings_.fault_burst));
-    const uint64_t window_size = is_repetition ? 1 : kInitialWindowSize;
-    entry = flows_.emplace(key, Flow{principal, is_priority, is_repetition, budget, window_size}).first;
+    const uint64_t window_size = fault_class == FaultClass::kNone ? kInitialWindowSize : 1;
+    entry = flows_.emplace(key, Flow{principal, is_priority, fault_class, budget, window_size}).first;
   }
   entry->second.is_recently_used = true;
   return entry->second;
 }
 
-void AdmissionQueue::inherit_spent_tokens(const std::map<FlowKey, double>& spent_tokens, Duration now) {
-  for (const auto& [key, token_count] : spent_tokens) {
-    const auto& [principal, is_priority, is_repetition] = key;
-    Flow& flow = get_flow(principal, is_priority, is_repetition);
-    flow.fault_budget.tokens.take_tokens(token_count, FaultBudget::TimePoint(now));
+void AdmissionQueue::inherit_faults(const FaultLedger& ledger, int64_t now_ms, Duration now) {
+  faulted_commands_ = ledger.get_faulted_commands();
+  for (const auto& [key, token_count] : ledger.list_spent_tokens(now_ms)) {
+    const auto& [principal, is_priority, fault_class] = key;
+    Flow& flow = get_flow(principal, is_priority, fault_class);
+    flow.fault_budget.charge_tokens(token_count, FaultBudget::TimePoint(now));
     flow.window_size = 1;
   }
 }
@@ -88,9 +90,8 @@ bool AdmissionQueue::is_within_limits(const Work& work, const Ticket& ticket, ui
          sum.fuel <= settings_.max_unresolved_fuel / 100 * percent;
 }
 
-std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& command, Ticket& ticket, Duration now,
-                                                             bool is_repetition) {
-  Flow& flow = get_flow(command.principal(), command.is_priority(), is_repetition);
+std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& command, Ticket& ticket, Duration now) {
+  Flow& flow = get_flow(command.principal(), command.is_priority(), faulted_commands_.classify_command(command));
   const Duration delay = get_fault_delay(flow.fault_budget.tokens, now);
   if (delay > kMaxFaultDelay || (delay > 0s && flow.queue.size() + flow.unresolved.command_count > 0)) {
     return make_fault_refusal(flow.principal, delay);
@@ -246,15 +247,25 @@ void AdmissionQueue::record_execution(Ticket& ticket, uint64_t fuel_used) {
   count_unresolved(ticket, 1);
 }
 
-bool AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used,
+void AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used,
                                    Duration now) {
   Flow& flow = *ticket.flow_;
-  if (ticket.is_exempt_) {
-    add_work(flow.exempt, get_work(ticket), -1);
-    return false;
-  }
+  if (!result.has_error()) faulted_commands_.record_applied_command(result);
+  if (ticket.is_exempt_) return add_work(flow.exempt, get_work(ticket), -1);
   const TokenBucket::Clock::time_point time(now);
-  const double cost = flow.fault_budget.charge_result(result, fuel_used == 0 ? ticket.fuel_limit_ : fuel_used, time);
+  const double cost = compute_fault_cost(result, fuel_used == 0 ? ticket.fuel_limit_ : fuel_used);
+  const auto get_budget = [&](FaultClass fault_class) -> FaultBudget& {
+    return get_flow(flow.principal, flow.is_priority, fault_class).fault_budget;
+  };
+  if (!result.has_error()) {
+    flow.fault_budget.credit_applied_command(time);
+  } else if (cost > 1 && result.error().has_fault()) {
+    if (flow.fault_class != FaultClass::kSameBody)
+      get_budget(FaultClass::kSameBody).charge_first_repetition(cost, time);
+    get_budget(faulted_commands_.add_fault(result, ticket.subject_hash_, flow.fault_class)).charge_tokens(cost, time);
+  } else {
+    flow.fault_budget.charge_tokens(cost, time);
+  }
   // The window of a flow that fills it doubles with each round trip.
   if (cost > 1 || get_fault_delay(flow.fault_budget.tokens, now) > 0s) {
     flow.window_size = 1;
@@ -262,11 +273,6 @@ bool AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult
     ++flow.window_size;
   }
   count_unresolved(ticket, -1);
-  const bool is_costly_fault = cost > 1 && result.error().has_fault();
-  if (is_costly_fault && !flow.is_repetition) {
-    get_flow(flow.principal, flow.is_priority, /*is_repetition=*/true).fault_budget.charge_first_repetition(cost, time);
-  }
-  return is_costly_fault;
 }
 
 }  // namespace clustermap::replica

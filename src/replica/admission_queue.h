@@ -13,8 +13,8 @@ namespace clustermap::replica {
 
 // Decides when each command may enter the log, where every later command waits for its execution. It bounds the
 // unresolved work of each flow and of all, shares that bound fairly, and charges each result to its flow. A flow is the
-// priority commands, or the other commands, of one principal. Each has a second flow for the repetitions of its costly
-// faults. Does no I/O.
+// priority commands, or the other commands, of one principal. Each has a further flow for each FaultClass. Does no
+// I/O.
 class AdmissionQueue {
  private:
   struct Flow;
@@ -28,9 +28,6 @@ class AdmissionQueue {
     // The time at earlier leaders, which counts toward the timeout unless the command has priority.
     void set_earlier_wait(paxos::Duration duration) { earlier_wait_ = duration; }
 
-    // As given to push_command().
-    bool is_repetition() const { return flow_->is_repetition; }
-
    private:
     friend AdmissionQueue;
 
@@ -38,6 +35,7 @@ class AdmissionQueue {
     uint64_t counted_fuel_;  // The limit, until record_execution() lowers it.
     uint64_t size_bytes_;
     uint64_t published_bytes_;
+    uint32_t subject_hash_;
     bool waits_for_placement_hold_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
@@ -48,14 +46,17 @@ class AdmissionQueue {
 
   explicit AdmissionQueue(const Settings& settings) : settings_(settings) {}
 
-  // Charges what the flows have spent under earlier leaders.
-  void inherit_spent_tokens(const std::map<FlowKey, double>& spent_tokens, paxos::Duration now);
+  // Continues with the faults under earlier leaders. `now_ms` is the Unix time at `now`.
+  void inherit_faults(const FaultLedger& ledger, int64_t now_ms, paxos::Duration now);
   // Returns the refusal if the command cannot wait.
-  std::optional<pb::CommandError> push_command(const pb::Command& command, Ticket& ticket, paxos::Duration now,
-                                               bool is_repetition = false);
+  std::optional<pb::CommandError> push_command(const pb::Command& command, Ticket& ticket, paxos::Duration now);
   // Returns the next command that may enter the log, which then counts as unresolved, or nullptr. If
   // `is_placement_held`, skips the commands without priority that may move a PG.
   Ticket* take_command(paxos::Duration now, bool is_placement_held = false);
+  // Whether a fault since push_command() has moved `command` to another flow. The caller then releases and pushes it.
+  bool has_changed_flow(const pb::Command& command, const Ticket& ticket) const {
+    return faulted_commands_.classify_command(command) > ticket.flow_->fault_class;
+  }
   // Removes the commands that have waited too long, and returns each with its refusal.
   std::vector<std::pair<Ticket*, pb::CommandError>> take_expired_commands(paxos::Duration now);
 
@@ -67,9 +68,8 @@ class AdmissionQueue {
   void add_unresolved_command(const pb::Command& command, Ticket& ticket, bool is_exempt);
   // From now on, the unresolved command counts by `fuel_used`, which it uses on every member, up to its limit.
   void record_execution(Ticket& ticket, uint64_t fuel_used);
-  // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown. Returns true for a fault that
-  // has delayed the log for longer than a valid command does.
-  bool charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);
+  // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown.
+  void charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);
   // Replaces charge_result() for a result of take_command() that does not enter the log.
   void release_command(const Ticket& ticket) { count_unresolved(ticket, -1); }
 
@@ -82,7 +82,7 @@ class AdmissionQueue {
   struct Flow {
     std::string principal;
     bool is_priority;
-    bool is_repetition;
+    FaultClass fault_class;
     FaultBudget fault_budget;
     uint64_t window_size;  // Unresolved commands. No fuel limit bounds the cost of a command that crashes workers.
     TokenBucket publication_tokens = PublicationLimiter::make_flow_bucket();
@@ -94,8 +94,10 @@ class AdmissionQueue {
     bool is_recently_used = true;
   };
 
-  Flow& get_flow(const std::string& principal, bool is_priority, bool is_repetition);
-  Flow& get_flow(const pb::Command& command) { return get_flow(command.principal(), command.is_priority(), false); }
+  Flow& get_flow(const std::string& principal, bool is_priority, FaultClass fault_class);
+  Flow& get_flow(const pb::Command& command) {
+    return get_flow(command.principal(), command.is_priority(), FaultClass::kNone);
+  }
   Work get_work(const Ticket& ticket) const;
   bool is_within_limits(const Work& work, const Ticket& ticket, uint64_t percent) const;
   bool can_publish(const Ticket& ticket) const;
@@ -112,6 +114,7 @@ class AdmissionQueue {
 
   const Settings& settings_;
   PublicationLimiter publication_limiter_;
+  FaultedCommands faulted_commands_;
   std::map<FlowKey, Flow> flows_;
   std::vector<Flow*> waiting_flows_;
   std::array<Work, 2> queued_{};  // Indexed by Flow::is_priority.

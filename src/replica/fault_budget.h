@@ -8,8 +8,11 @@
 
 namespace clustermap::replica {
 
-// The principal, whether the commands have priority, and whether they repeat a costly fault.
-using FlowKey = std::tuple<std::string, bool, bool>;
+// The principal, whether the commands have priority, and their FaultClass.
+using FlowKey = std::tuple<std::string, bool, FaultClass>;
+
+// In tokens, or 0. A cost above 1 means that the command delayed the log for longer than a valid one does.
+double compute_fault_cost(const pb::CommandResult& result, uint64_t fuel_used);
 
 // The tokens with which one flow pays for faults after commit.
 struct FaultBudget {
@@ -17,9 +20,10 @@ struct FaultBudget {
 
   explicit FaultBudget(double capacity);
 
-  // Returns the cost in tokens. One above 1 means that the command delayed the log for longer than a valid one does.
-  double charge_result(const pb::CommandResult& result, uint64_t fuel_used, TimePoint time);
-  // For the flow of repetitions, after a costly fault in the ordinary flow.
+  // The debt is bounded, so a flow recovers within 30 s of its last fault.
+  void charge_tokens(double cost, TimePoint time);
+  void credit_applied_command(TimePoint time);
+  // For the flow of repetitions, after a costly fault in another flow.
   void charge_first_repetition(double cost, TimePoint time);
 
   TokenBucket tokens;

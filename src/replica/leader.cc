@@ -131,11 +131,9 @@ Leader::Leader(const Context& context, ReplyHandler on_reply)
       installed_index_(context.sequencer.get_installed_index()),
       queue_(context.settings),
       activations_(context) {
-  const FaultLedger& ledger = context.sequencer.get_fault_ledger();
   const auto timestamp_ms = context.clock.get_timestamp_ms(context.core.get_configuration());
-  queue_.inherit_spent_tokens(ledger.list_spent_tokens(timestamp_ms.value_or(context.host.get_unix_time_ms())),
-                              context.now);
-  faulted_commands_ = ledger.get_faulted_commands();
+  queue_.inherit_faults(context.sequencer.get_fault_ledger(), timestamp_ms.value_or(context.host.get_unix_time_ms()),
+                        context.now);
   for (CommandIndex index = installed_index_ + 1; index <= context.sequencer.get_accepted_index(); ++index) {
     const auto& [batch, command] = context.sequencer.get_command(index);
     track_command(*command, open_command(*command, make_request_key(*command)));
@@ -232,13 +230,13 @@ void Leader::admit_commands(const pb::WriteSet& bootstrap_writes) {
   while (AdmissionQueue::Ticket* ticket = queue_.take_command(context_.now, placement_hold_.is_active(context_.now))) {
     std::unique_ptr<OpenCommand> open = std::move(queued_.extract(ticket).mapped());
     pb::Command command = std::move(open->queued_command);
-    // While this one waited, its token may have been revoked, or a copy may have faulted.
+    // While this one waited, its token may have been revoked, or its body or subject may have faulted.
     auto error = check_credential(command);
     if (!error) error = order_conditions_.check_command(command, installed_index_ + admitted_.size());
     if (error) {
       refuse_command(*open, *error);
       queue_.release_command(*open);
-    } else if (!open->is_repetition() && faulted_commands_.contains(command)) {
+    } else if (queue_.has_changed_flow(command, *open)) {
       queue_.release_command(*open);
       queue_command(std::move(command), std::move(open));
     } else {
@@ -366,7 +364,7 @@ void Leader::handle_command(pb::Command& command, Waiter waiter, const std::opti
 }
 
 void Leader::queue_command(pb::Command command, std::unique_ptr<OpenCommand> open) {
-  const auto refusal = queue_.push_command(command, *open, context_.now, faulted_commands_.contains(command));
+  const auto refusal = queue_.push_command(command, *open, context_.now);
   if (refusal) return refuse_command(*open, *refusal);
   open->queued_command = std::move(command);
   queued_[open.get()].swap(open);
@@ -392,11 +390,7 @@ void Leader::handle_installation(const Installation& installation) {
   auto underestimated_command = installation.underestimated_commands.begin();
   for (const pb::CommandResult& result : installation.block.results()) {
     OpenCommand& admitted = *admitted_.at(0);
-    if (queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now)) {
-      faulted_commands_.add_fault(result);
-    } else if (!result.has_error()) {
-      faulted_commands_.remove_command(result);
-    }
+    queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now);
     placement_hold_.record_result(result, context_.now);
     const auto write_result = [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
       set_answer(answer, result, waiter.body_hash);

@@ -4,7 +4,6 @@
 
 #include "replica/activation_gate.h"
 #include "replica/admission_queue.h"
-#include "replica/faulted_commands.h"
 #include "replica/order_conditions.h"
 #include "replica/placement_hold.h"
 #include "replica/proposer.h"
@@ -99,7 +98,6 @@ class Leader {
   Proposer proposer_;
   CommandIndex installed_index_;
   AdmissionQueue queue_;
-  FaultedCommands faulted_commands_;
   PlacementHold placement_hold_;
   SyncMonitor sync_monitor_{context_};
   OrderConditions order_conditions_;

@@ -74,6 +74,9 @@ void take_traits(HostCalls& host, pb::InvocationResult& result) {
   traits.set_needs_exact_epoch(bytes[offsetof(abi::CommandTraits, needs_exact_epoch)] != 0);
   traits.set_sets_token_lifetime(bytes[offsetof(abi::CommandTraits, sets_token_lifetime)] != 0);
   traits.set_may_vacate_scope(bytes[offsetof(abi::CommandTraits, may_vacate_scope)] != 0);
+  uint32_t subject_hash = 0;
+  std::memcpy(&subject_hash, &bytes[offsetof(abi::CommandTraits, subject_hash)], sizeof subject_hash);
+  traits.set_subject_hash(subject_hash);
 }
 
 }  // namespace

@@ -188,6 +188,19 @@ def test_a_repeated_poison_body_is_rejected_and_the_valid_commands_of_its_token_
     assert send_round(next(indexes), poison | {"instance_id": "other"})["status"] == "rejected"
 
 
+def test_poison_for_one_client_does_not_limit_the_fences_of_its_token_for_another(create_cluster):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    member, token = cluster.members[0], create_token(cluster, "mixed", "orchestrator")
+    with ThreadPoolExecutor(32) as executor:
+        poisons = [make_unique_poison("worker_crash", "apply") for _ in range(64)]
+        errors = list(executor.map(lambda poison: member.send_command(poison, token=token).json["error"], poisons))
+    assert {error["code"] for error in errors} == {"fault", "fault_rate_limited"}
+    assert max(error.get("retry_after_seconds", 0) for error in errors) <= 31
+    for index in range(20):
+        fence = {"type": "blocklist.add", "client": "healthy", "instance_id": str(index)}
+        assert member.send_command(fence, token=token).json["status"] == "applied"
+
+
 def test_a_poison_body_is_executed_again_and_applies_once_its_trigger_is_removed(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=3)
     create_pool(cluster, "trigger")

@@ -38,6 +38,20 @@ TEST(CommandTraitsTest, TheModuleAndTheSearchAgreeAlsoIfTheDryRunIsRejected) {
   }
 }
 
+TEST(CommandTraitsTest, CommandsOnOneClientOrDaemonHaveOneSubject) {
+  SandboxedMap map{make_small_map()};
+  const auto get_subject = [&](const std::string& body) {
+    return map.run_operation(pb::Invocation::ADMIT, make_command(body)).traits().subject_hash();
+  };
+  const uint32_t subject = get_subject(R"({"type": "client.revoke", "name": "a"})");
+  EXPECT_NE(subject, 0);
+  EXPECT_EQ(get_subject(R"({"type": "blocklist.add", "client": "a", "instance_id": "1"})"), subject);
+  EXPECT_EQ(get_subject(R"({"type": "batch", "commands": [{"type": "client.revoke", "name": "a"}]})"), subject);
+  EXPECT_NE(get_subject(R"({"type": "client.revoke", "name": "b"})"), subject);
+  EXPECT_NE(get_subject(R"({"type": "daemon.mark_out", "id": 0})"),
+            get_subject(R"({"type": "daemon.mark_out", "id": 1})"));
+}
+
 TEST(CommandTraitsTest, DeclaredTraitsDoNotDependOnTheTextOfTheBody) {
   SandboxedMap map{make_small_map()};
   EXPECT_EQ(describe_declared_traits(map, R"({"type": "daemon.mark\u005flost", "id": 0})"), "epoch ");

@@ -4,6 +4,8 @@
 
 #include <list>
 
+#include "records/sha256.h"
+
 namespace clustermap::replica {
 namespace {
 
@@ -32,17 +34,26 @@ class AdmissionQueueTest : public testing::Test {
     command.set_fuel_limit(fuel_limit);
     command.set_is_priority(is_priority);
     command.set_may_move_pg(may_move_pg);
-    command.set_body(std::string(body_size, ' '));
+    command.mutable_traits()->set_subject_hash(subject_hash);
+    // Repetitions share one body, and each other command has its own.
+    command.set_body(is_repetition ? "repeated" : std::to_string(requests.size()));
+    command.mutable_body()->resize(body_size);
     Request& request = requests.emplace_back(AdmissionQueue::Ticket(command), command);
     request.set_earlier_wait(earlier_wait);
-    return queue.push_command(command, request, now, is_repetition).value_or(pb::CommandError()).code();
+    return queue.push_command(command, request, now).value_or(pb::CommandError()).code();
   }
 
   // Returns the principals of the commands that enter the log.
   std::string take_commands(bool is_placement_held = false) {
     std::string principals;
     while (AdmissionQueue::Ticket* ticket = queue.take_command(now, is_placement_held)) {
-      principals += log.emplace_back(static_cast<Request*>(ticket))->command.principal();
+      auto& request = static_cast<Request&>(*ticket);
+      if (queue.has_changed_flow(request.command, request)) {
+        queue.release_command(request);
+        std::ignore = queue.push_command(request.command, request, now);
+      } else {
+        principals += log.emplace_back(&request)->command.principal();
+      }
     }
     return principals;
   }
@@ -50,6 +61,10 @@ class AdmissionQueueTest : public testing::Test {
   // Resolves the oldest command of the log. An empty `fault_kind` applies it.
   void resolve_command(const std::string& fault_kind = "", uint64_t fuel_used = 0) {
     pb::CommandResult result;
+    result.set_principal(log.at(0)->command.principal());
+    result.mutable_body_sha256()->assign(to_view(compute_sha256({log.at(0)->command.body()})));
+    result.set_command_index(++command_index);
+    result.set_timestamp_ms(now / 1ms);
     if (fault_kind == "timeout") {
       *result.mutable_error() = make_error(ErrorCode::kTimeout, "");
     } else if (!fault_kind.empty()) {
@@ -68,6 +83,8 @@ class AdmissionQueueTest : public testing::Test {
   }
 
   bool may_move_pg = false;
+  uint32_t subject_hash = 0;
+  uint64_t command_index = 0;
   Settings settings;
   AdmissionQueue queue{settings};
   std::list<Request> requests;
@@ -222,6 +239,49 @@ TEST_F(AdmissionQueueTest, FaultsOfOtherBodiesDoNotPreventARepetition) {
   }
   EXPECT_EQ(push_command("s", kSmallFuel, false, 100, /*is_repetition=*/true), "");
   now += 1s;
+  EXPECT_EQ(take_commands(), "s");
+}
+
+// The principal sends 50 distinct poison commands per second for `poisoned_count` clients, and fences another client 10
+// times per second. Each poison command uses the largest fuel limit.
+class PoisonedSubjectTest : public AdmissionQueueTest {
+ protected:
+  static constexpr uint32_t kHealthySubject = 1'000'000;
+
+  void run_workload(uint32_t poisoned_count) {
+    for (uint32_t step = 0; step < 1200; ++step, now += 100ms) {
+      for (uint32_t index = 0; index < 5; ++index) {
+        subject_hash = 1 + (5 * step + index) % poisoned_count;
+        push_command("s", kLargestFuel, /*is_priority=*/true);
+      }
+      subject_hash = kHealthySubject;
+      push_command("s", kSmallFuel, /*is_priority=*/true);
+      for (take_commands(); !log.empty(); take_commands()) {
+        const bool is_fence = log.front()->command.traits().subject_hash() == kHealthySubject;
+        ++(is_fence ? fence_count : fault_count);
+        resolve_command(is_fence ? "" : "fuel_exhausted");
+      }
+      queue.take_expired_commands(now);
+    }
+  }
+
+  int fence_count = 0;
+  int fault_count = 0;
+};
+
+TEST_F(PoisonedSubjectTest, PoisonForFourClientsDelaysNoFenceOfAnother) {
+  run_workload(4);
+  EXPECT_EQ(fence_count, 1200);
+  // In two minutes: one for each subject and minute, after which its mark expires, and one for each 30 s.
+  EXPECT_LE(fault_count, 2 * 4 + 4);
+}
+
+TEST_F(PoisonedSubjectTest, PoisonForNewClientsIsChargedToThePrincipalWhoseDebtEndsAfter30Seconds) {
+  run_workload(100'000);
+  EXPECT_LE(fault_count, 2 * 4 + 6);
+  now += 30s;
+  queue.take_expired_commands(now);
+  EXPECT_EQ(push_command("s", kSmallFuel, /*is_priority=*/true), "");
   EXPECT_EQ(take_commands(), "s");
 }
 

@@ -13,10 +13,11 @@ constexpr int64_t kStartTimeMs = 1'800'000'000'000;
 class FaultLedgerTest : public testing::Test {
  protected:
   // A fault costs 16 tokens.
-  void record_command(const std::string& body, int64_t offset_ms, bool is_fault) {
+  void record_command(const std::string& body, int64_t offset_ms, bool is_fault, uint32_t subject_hash = 0) {
     pb::Command command;
     command.set_principal("sender");
     command.set_body(body);
+    command.mutable_traits()->set_subject_hash(subject_hash);
     pb::CommandResult result;
     result.set_principal("sender");
     result.set_timestamp_ms(kStartTimeMs + offset_ms);
@@ -25,8 +26,8 @@ class FaultLedgerTest : public testing::Test {
     ledger.record_result(command, result, 1);
   }
 
-  double get_spent_tokens(int64_t offset_ms, bool is_repetition = false) const {
-    return ledger.list_spent_tokens(kStartTimeMs + offset_ms)[{"sender", false, is_repetition}];
+  double get_spent_tokens(int64_t offset_ms, FaultClass fault_class = FaultClass::kNone) const {
+    return ledger.list_spent_tokens(kStartTimeMs + offset_ms)[{"sender", false, fault_class}];
   }
 
   FaultLedger ledger;
@@ -43,7 +44,13 @@ TEST_F(FaultLedgerTest, RepetitionsUseNoTokensOfValidCommands) {
   for (int index = 0; index < 3; ++index) record_command("poison", 0, true);
   record_command("valid", 0, false);
   EXPECT_NEAR(get_spent_tokens(0), 14.9, 0.01);
-  EXPECT_NEAR(get_spent_tokens(0, /*is_repetition=*/true), 48, 0.01);
+  EXPECT_NEAR(get_spent_tokens(0, FaultClass::kSameBody), 48, 0.01);
+}
+
+TEST_F(FaultLedgerTest, SubjectPaysForItsFaultsAndItsDebtIsBounded) {
+  for (int index = 0; index < 100; ++index) record_command(std::to_string(index), 0, true, /*subject_hash=*/1);
+  EXPECT_EQ(get_spent_tokens(0), 0);
+  EXPECT_NEAR(get_spent_tokens(0, FaultClass::kSameSubject), 180, 0.01);
 }
 
 }  // namespace
