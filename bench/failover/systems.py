@@ -14,7 +14,7 @@ from typing import Any
 
 from harness import BINARY_DIRECTORY, Cluster, wait_until
 from harness.ports import PortRange
-from reference.peers import get_etcd_command
+from reference.peers import get_etcd_command, is_etcd_leader
 
 MEMBER_INDEXES = range(5)
 REQUEST_TIMEOUT_S = 2
@@ -116,8 +116,7 @@ class Etcd(System):
             return json.load(connection.getresponse())
 
     def is_leader(self, index: int) -> bool:
-        status = self.send_request(index, "/v3/maintenance/status", {})
-        return bool(status["leader"] == status["header"]["member_id"])
+        return is_etcd_leader(self.ports[index])
 
     def send_write(self, index: int) -> bool:
         return "header" in self.send_request(index, "/v3/kv/put", {"key": "AAAA", "value": "AAAA"})

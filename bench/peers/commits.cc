@@ -16,7 +16,7 @@ class Writers {
  public:
   Writers(const Options& options, size_t connection_count) {
     for (size_t index = 0; index < connection_count; ++index) {
-      poller_.add_handler(connections_.emplace_back(connect_to_port(options.ports[index % options.ports.size()], 0)));
+      poller_.add_handler(connections_.emplace_back(connect_to_port(options.ports.front(), 0)));
     }
   }
 

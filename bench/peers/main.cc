@@ -38,7 +38,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--upstreams", options.upstreams, "HOST:PORT,...")->delimiter(',')->needs(role);
   app.add_flag("--etcd", options.is_etcd, "The upstreams are etcd's members or proxies")->needs(role);
   app.add_option("--listen-port", options.listen_port, "For the floor's downstreams")->needs(role);
-  CLI::Option* ports = app.add_option("--etcd-ports", options.ports, "Client ports on 127.0.0.1")->delimiter(',');
+  CLI::Option* ports =
+      app.add_option("--etcd-ports", options.ports, "On 127.0.0.1; the first takes the writes")->delimiter(',');
   app.add_option("--subscribers", options.subscriber_count, "0 measures only etcd's commits");
   app.add_option("--agents", options.agent_count, "Agent processes of the floor")->excludes(ports);
   app.add_option("--receivers", options.receiver_count, "Subscriber processes")->check(CLI::PositiveNumber);

@@ -10,7 +10,7 @@ namespace clustermap::bench {
 inline constexpr size_t kCommandBytes = 100;
 
 struct Options {
-  std::vector<uint16_t> ports;  // Of etcd's members. Empty selects the TCP floor.
+  std::vector<uint16_t> ports;  // Of etcd's members, the leader first. Empty selects the TCP floor.
   uint32_t subscriber_count = 0;
   uint32_t agent_count = 0;  // Of the floor. With 0, each subscriber has a connection.
   uint32_t receiver_count = 16;

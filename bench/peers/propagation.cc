@@ -100,7 +100,8 @@ class PropagationRun {
     for (const ReceiverTimes& times : receivers_) wait_until_set(times.ready_time, kConnectTimeoutSeconds, "connect");
 
     std::deque<EtcdConnection> writers;
-    for (const uint16_t port : options_.ports) poller_.add_handler(writers.emplace_back(connect_to_port(port, 0)));
+    while (writers.size() < options_.ports.size())
+      poller_.add_handler(writers.emplace_back(connect_to_port(options_.ports.front(), 0)));
     start_time_ = announce_load(options_);
     commit_times_ = publish_batches(plan_, start_time_, poller_, writers);
     for (const ReceiverTimes& times : receivers_) {

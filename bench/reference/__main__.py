@@ -27,9 +27,15 @@ ETCD_BATCH_INTERVALS_MS = (10, 25, 50, 100, 150, 200, 250, 300, 400, 500, 750, 1
 SEARCH_DURATION_S = 10
 # A member's relay writes to one subscriber in 16 every 25 ms, and to the others every 100 ms.
 MEAN_WRITE_INTERVAL_MS = 84
+SYNC_DELAYS_MS = (2, 10)
 DEFAULT_DURATIONS_S = {
-    "propagation": 60, "recovery": 10, "peering": 35, "isolation": 20, "commit": 20, "throughput": 10, "host": 60
+    "propagation": 60, "recovery": 10, "peering": 35, "isolation": 20, "commit": 20, "throughput": 10, "host": 60,
+    "slow-disks": 20,
 }
+
+
+def measure_with_sync_delay(case: Case, delay_ms: int, run: Run) -> Result:
+    return case(dataclasses.replace(run, sync_delay_ms=delay_ms))
 
 
 def list_cases(options: argparse.Namespace) -> dict[str, Case]:
@@ -61,6 +67,11 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
         },
         "host": {"direct": partial(measure_host, uses_agent=False), "agent": partial(measure_host, uses_agent=True)},
     }
+    scenarios["slow-disks"] = {
+        f"{name}-{delay_ms}ms": partial(measure_with_sync_delay, case, delay_ms)
+        for delay_ms in SYNC_DELAYS_MS
+        for name, case in scenarios["commit"].items()
+    }
     cases = scenarios[options.scenario]
     if unknown_names := set(options.cases or ()) - set(cases):
         sys.exit(f"--cases: {', '.join(unknown_names)} is not among {', '.join(cases)}")
@@ -75,7 +86,8 @@ def run_case(options: argparse.Namespace, label: str, case: Case, seed: int, dur
     settings = parse_settings(options.setting)
     # The output directory is on a real disk, which the system's temporary directory may not be.
     with tempfile.TemporaryDirectory(dir=options.output_directory) as directory:
-        result = case(Run(Path(directory), seed, options.subscribers, duration_s, settings, options.agents))
+        run = Run(Path(directory), seed, options.subscribers, duration_s, settings, options.agents)
+        result = case(dataclasses.replace(run, sync_delay_ms=options.sync_delay_ms))
     names = ("p99_ms", "commands_per_s", "server_cores", "agent_cores", "load_cores", "host_cores", "steal_cores")
     figures = [f"{name} {format_number(result.figures[name])}" for name in names if name in result.figures]
     print(", ".join(figures), *result.violations, sep="\n  ", flush=True)
@@ -118,6 +130,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="of the first round; default: %(default)s")
     parser.add_argument("--etcd-batch-ms", type=int, help="by default the best, which is searched first")
     parser.add_argument("--floor-batch-ms", type=int, default=50, help="default: %(default)s")
+    parser.add_argument("--sync-delay-ms", type=int, help="the flush time of each member's disk; needs root")
     parser.add_argument("--setting", action="append", default=[], metavar="ROLE.NAME=INTEGER")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/bench")
     options = parser.parse_args()

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from harness import BINARY_DIRECTORY, Cluster
+from reference.disks import mount_delayed_disk
 from reference.measurement import LoadDriver, Result, Run, add_latency_figures, run_load
 from reference.resources import touch_memory
 
@@ -20,7 +21,13 @@ def start_cluster(run: Run) -> Iterator[Cluster]:
     if run.uses_agents:
         touch_memory(run.subscriber_count)
     # This build differs from the production one only in accepting the workload's poison.
-    with Cluster(run.directory / "cluster", "clustermapd-faults", settings=run.settings) as cluster:
+    with (
+        contextlib.ExitStack() as disks,
+        Cluster(run.directory / "cluster", "clustermapd-faults", settings=run.settings) as cluster,
+    ):
+        if run.sync_delay_ms is not None:
+            for member in cluster.members:
+                disks.enter_context(mount_delayed_disk(member.directory, run.sync_delay_ms))
         cluster.start()
         yield cluster
 

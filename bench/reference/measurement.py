@@ -26,6 +26,7 @@ class Run:
     duration_s: int
     settings: dict[str, dict[str, int]]  # Of clustermap's members, by role.
     uses_agents: bool = False
+    sync_delay_ms: int | None = None  # Gives each member a disk of its own whose flushes take this long.
 
     @property
     def samples_file(self) -> Path:

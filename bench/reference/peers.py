@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import http.client
+import json
 import math
 import subprocess
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from pathlib import Path
 from harness import BINARY_DIRECTORY, wait_until
 from harness.ports import PortRange
 from reference.clustermap_runs import MAX_DAEMON_COUNT, SUBSCRIBERS_PER_DAEMON
+from reference.disks import mount_delayed_disk
 from reference.measurement import Result, Run, add_latency_figures, run_load
 from reference.resources import touch_memory
 
@@ -29,6 +31,13 @@ def is_etcd_healthy(port: int) -> bool:
     with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, port, timeout=5)) as connection:
         connection.request("GET", "/health")
         return connection.getresponse().status == 200
+
+
+def is_etcd_leader(port: int) -> bool:
+    with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, port, timeout=5)) as connection:
+        connection.request("POST", "/v3/maintenance/status", "{}")
+        status = json.load(connection.getresponse())
+        return bool(status.get("leader") == status["header"]["member_id"])
 
 
 def get_etcd_command(directory: Path, port: int, ports: list[int]) -> list[str]:
@@ -60,10 +69,15 @@ def start_etcd(run: Run) -> Iterator[list[object]]:
     with contextlib.ExitStack() as stack:
         port_range = stack.enter_context(contextlib.closing(PortRange()))
         ports = [port_range.allocate_ports(2) for _ in range(MEMBER_COUNT)]
+        if run.sync_delay_ms is not None:
+            for port in ports:
+                stack.enter_context(mount_delayed_disk(run.directory / str(port), run.sync_delay_ms))
         for port in ports:
             command = get_etcd_command(run.directory, port, ports)
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         wait_until(lambda: all(map(is_etcd_healthy, ports)), "a healthy etcd cluster")
+        # The writers use the first port, because clustermap's client prefers the leader too.
+        ports.sort(key=is_etcd_leader, reverse=True)
         yield [PEER_BENCH, "--etcd-ports", ",".join(map(str, ports))]
 
 
