@@ -39,7 +39,7 @@ def mount_delayed_disk(directory: Path, delay_ms: float) -> Iterator[DelayedDisk
         options = ["-q", "-b", "4096", "-m", "0", "-E", "lazy_itable_init=0,lazy_journal_init=0"]
         subprocess.run(["mkfs.ext4", *options, "-d", str(directory), str(image_file)], check=True)
         subprocess.run(["mount", "-o", "loop", str(image_file), str(directory)], check=True)
-        stack.callback(wait_until, lambda: try_unmount(directory), f"the unmount of {directory}")
+        stack.callback(lambda: wait_until(lambda: try_unmount(directory), f"the unmount of {directory}"))
         stack.callback(disk.set_delay, 0)
         directory.chmod(0o700)
         disk.set_delay(delay_ms)
