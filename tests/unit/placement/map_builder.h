@@ -39,8 +39,11 @@ inline fb::OverrideT make_override(PoolId pool_id, uint32_t pg, std::vector<Daem
 }
 
 inline fb::ClientT make_client(std::string name, std::string_view public_keys, std::vector<fb::Grant> grants) {
-  return {
-      .name = std::move(name), .public_keys = {public_keys.begin(), public_keys.end()}, .grants = std::move(grants)};
+  fb::ClientT client;
+  client.name = std::move(name);
+  client.public_keys.assign(public_keys.begin(), public_keys.end());
+  client.grants = std::move(grants);
+  return client;
 }
 
 inline std::string make_key(const fb::DaemonT& daemon) { return map::make_daemon_key(daemon.id); }
