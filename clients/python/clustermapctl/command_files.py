@@ -36,17 +36,23 @@ class Entry(NamedTuple):
     command: dict[str, Any]
 
 
-def read_commands(path: str) -> list[Entry]:
-    """Parses the whole file ("-" is standard input), so that a syntax error is found before anything is sent."""
+def read_text(path: str) -> str:
+    """The path "-" is standard input."""
     try:
         with open(sys.stdin.fileno() if path == "-" else path, encoding="utf-8-sig", closefd=path != "-") as file:
-            text = file.read()
-        is_json = text.startswith(("{", "["), _skip_whitespace(text, 0)) or not text.strip()
-        entries = list(_parse_json(text) if is_json else _parse_csv(text))
+            return file.read()
     except OSError as error:
         raise UsageError(f"cannot read {path}: {error.strerror}") from error
     except UnicodeError as error:
         raise UsageError(f"{path} is not UTF-8 text; save it as UTF-8") from error
+
+
+def read_commands(path: str) -> list[Entry]:
+    """Parses the whole file, so that a syntax error is found before anything is sent."""
+    text = read_text(path)
+    try:
+        is_json = text.startswith(("{", "["), _skip_whitespace(text, 0)) or not text.strip()
+        entries = list(_parse_json(text) if is_json else _parse_csv(text))
     except (ValueError, csv.Error) as error:
         raise UsageError(f"{path}: {error}") from error
     if not entries:
@@ -78,6 +84,11 @@ def _parse_finite_number(text: str) -> float:
     return number
 
 
+JSON_DECODER = json.JSONDecoder(
+    object_pairs_hook=_build_object, parse_float=_parse_finite_number, parse_constant=_parse_finite_number
+)
+
+
 def _check_command(command: Any) -> None:
     if not isinstance(command, dict) or not isinstance(command.get("type"), str):
         raise ValueError('expected a command: a JSON object with the string field "type"')
@@ -90,9 +101,6 @@ def _check_command(command: Any) -> None:
 
 def _parse_json(text: str) -> Iterator[Entry]:
     """Decodes one command at a time, to know the line of each. A comma after a command is optional."""
-    decoder = json.JSONDecoder(
-        object_pairs_hook=_build_object, parse_float=_parse_finite_number, parse_constant=_parse_finite_number
-    )
     offset = _skip_whitespace(text, 0)
     if text.startswith("[", offset):
         if not text.rstrip().endswith("]"):
@@ -101,7 +109,7 @@ def _parse_json(text: str) -> Iterator[Entry]:
     line_number = text.count("\n", 0, offset) + 1
     while offset < len(text):
         try:
-            command, end_offset = decoder.raw_decode(text, offset)
+            command, end_offset = JSON_DECODER.raw_decode(text, offset)
             _check_command(command)
         except (ValueError, RecursionError) as error:
             raise ValueError(f"command at line {line_number}: {error}") from error

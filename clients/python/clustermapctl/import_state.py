@@ -10,7 +10,7 @@ from clustermapctl.record_names import LISTED_KINDS, convert_maintenance, format
 _WEIGHT_RESOLUTION = 0.000001
 
 
-def _read_records(client: Client, kind: str) -> dict[str, Any]:
+def read_records(client: Client, kind: str) -> dict[str, Any]:
     items = client.read_list(LISTED_KINDS[kind].path.partition("/{")[0], {"consistency": "linearizable"})["items"]
     return {format_record_name(kind, item): item for item in items}
 
@@ -68,7 +68,7 @@ def list_missing_records(client: Client, commands: list[Any], first_log_index: i
     """
     ttls_by_name = {}
     for kind, creations in _list_kept_records(commands).items():
-        for name in sorted(creations.keys() - _read_records(client, kind).keys()) if creations else ():
+        for name in sorted(creations.keys() - read_records(client, kind).keys()) if creations else ():
             ttls_by_name[name] = creations[name].get("ttl_seconds") if kind == "blocklist" else None
     age_s = _read_age_s(client, first_log_index) if any(ttls_by_name.values()) else 0
     return [name for name, ttl_s in ttls_by_name.items() if ttl_s is None or ttl_s > age_s]
@@ -82,7 +82,7 @@ class DaemonInventory:
         named_commands = [(format_record_name("daemon", command), command) for command in daemon_commands]
         self._keys = {key for key, command in named_commands if command["type"] == "daemon.create"}
         self._keys -= {key for key, command in named_commands if command["type"] == "daemon.remove"}
-        self._daemons = _read_records(client, "daemon") if self._keys else {}
+        self._daemons = read_records(client, "daemon") if self._keys else {}
 
     def is_in_map(self, command: Any) -> bool:
         """True for the creation of a daemon that exists with exactly these fields."""

@@ -1,9 +1,6 @@
 """Derives the ordinary commands that revert one command."""
 
 import json
-import math
-import time
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from clustermap import Client, NotFoundError
@@ -11,8 +8,8 @@ from clustermapctl import epochs, output
 from clustermapctl.command_files import flatten_commands
 from clustermapctl.operation import UsageError
 from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
+from clustermapctl.record_commands import make_removal, plan_write
 from clustermapctl.record_names import RECORD_KINDS, convert_maintenance, format_changed_name, format_record_name
-from clustermapctl.record_names import select_identity
 
 # The kinds of which a command may write records that it does not name.
 _AFFECTED_KINDS = {
@@ -37,18 +34,7 @@ _IRREVERSIBLE_TYPES = {
     "token.rotate": "the history has no tokens; rotate it again",
     "token.revoke": "the history has no tokens; use `token create`",
 }
-# The fields of an item that its creation command takes besides the identity.
-_WRITTEN_FIELDS = {
-    "agent": "public_key rack needs_session_proofs",
-    "attribute": "value",
-    "client": "public_keys pools sections",
-    "daemon": "host rack weight device_class public_key",
-    "override": "daemons",
-    "relay": "address rack",
-}
 _CONTAINER_KINDS = ("daemon", "pool", "rack")
-# A command that omits one of these fields keeps its value.
-_UNRESTRICTED_VALUES = {"sections": ["topology", "pools", "access"], "rack": ""}
 
 
 class UndoPlan(NamedTuple):
@@ -163,83 +149,15 @@ def _read_own_changes(client: Client, result: Any) -> list[Any]:
     ]
 
 
-def _select_differences(previous: Any, current: Any, names: str) -> dict[str, Any]:
-    """An empty string clears a field."""
-    return {
-        name: "" if previous[name] is None else previous[name]
-        for name in names.split()
-        if previous[name] != current[name]
-    }
-
-
-def _restore_daemon(previous: Any, current: Any, is_host_moved: bool) -> Iterator[dict[str, Any]]:
-    identity = {"id": previous["id"]}
-    if weight := _select_differences(previous, current, "weight"):
-        yield {"type": "daemon.reweight"} | identity | weight
-    if location := _select_differences(previous, current, "host device_class" + " rack" * (not is_host_moved)):
-        yield {"type": "daemon.update"} | identity | location
-    if previous["in"] != current["in"]:
-        yield {"type": "daemon.mark_in" if previous["in"] else "daemon.mark_out"} | identity
-
-
-def _restore_pool(previous: Any, current: Any) -> Iterator[dict[str, Any]]:
-    fields = _select_differences(previous, current, "size min_size pg_count quota_bytes failure_domain device_class")
-    fields |= {"min_size": previous["min_size"]} if "size" in fields else {}
-    update = {"type": "pool.update", "name": current["name"]}
-    if fields:
-        yield update | fields
-    if previous["name"] != current["name"]:
-        yield update | {"new_name": previous["name"]}
-
-
-def _write_record(kind: str, previous: Any, current: Any) -> Iterator[dict[str, Any]]:
-    command_type, names = RECORD_KINDS[kind].creation, _WRITTEN_FIELDS.get(kind, "")
-    identity = select_identity(kind, previous)
-    fields = {name: previous[name] for name in names.split() if previous.get(name) is not None}
-    fields = {name: value for name, value in _UNRESTRICTED_VALUES.items() if (current or {}).get(name)} | fields
-    if kind == "client" and previous.get("owner") != (current or {}).get("owner") and "owner" in previous:
-        fields["owner"] = previous["owner"]
-    if kind == "blocklist" and previous["expires_at_ms"]:
-        fields["ttl_seconds"] = max(1, math.ceil(previous["expires_at_ms"] / 1000 - time.time()))
-        # Otherwise the entry would keep the later expiry.
-        fields |= {"force": True} if current else {}
-    yield {"type": command_type} | identity | fields
-    if kind == "daemon" and (previous["in"] or not previous["mark_in_on_boot"]):
-        yield {"type": "daemon.mark_in" if previous["in"] else "daemon.mark_out"} | identity
-    if kind == "client" and previous.get("instance_ids") != (current or {}).get("instance_ids"):
-        assignment = {name: previous[name] for name in ["instance_ids"] if name in previous}
-        yield {"type": "client.assign" if assignment else "client.unassign"} | identity | assignment
-
-
-def _restore_flag(previous: Any, current: Any) -> Iterator[dict[str, Any]]:
-    """flag.set neither starts nor ends a maintenance."""
-    if previous.get("maintenance"):
-        yield {"type": "maintenance.enter", "scope": previous["scope"]}
-        return
-    if current is not None:
-        yield {"type": "maintenance.exit", "scope": previous["scope"]}
-    yield from _write_record("flag", previous, current)
-
-
 def _invert_change(change: Any, is_host_moved: bool, retired_disks: dict[int, Any]) -> list[dict[str, Any]]:
     kind, previous, current = change["kind"], change["previous_item"], change["item"]
     if kind == "daemon" and previous and (disk := retired_disks.get(previous["id"])):
         restoration = {"type": "daemon.restore_disk", "id": previous["id"], "epoch": disk["epoch"]}
-        commands = [restoration, *_restore_daemon(previous, current or disk, is_host_moved)]
-    elif kind == "rack":
-        site = previous["site"] if previous else ""
-        commands = [{"type": "rack.move", "rack": (previous or current)["rack"], "site": site}]
+        commands = [restoration, *plan_write(kind, previous, current or disk, is_host_moved)]
     elif previous is None:
-        confirmation = {"confirm": current["name"]} if kind == "pool" else {}
-        commands = [{"type": RECORD_KINDS[kind].removal} | select_identity(kind, current) | confirmation]
-    elif kind == "pool":
-        commands = list(_restore_pool(previous, current))
-    elif kind == "flag":
-        commands = list(_restore_flag(previous, current))
-    elif kind == "daemon" and current is not None:
-        commands = list(_restore_daemon(previous, current, is_host_moved))
+        commands = [make_removal(kind, current)]
     else:
-        commands = list(_write_record(kind, previous, current))
+        commands = plan_write(kind, previous, current, is_host_moved)
     if commands:
         commands[0]["if_version"] = current["version"] if current else 0
     return commands

@@ -1,0 +1,102 @@
+"""Derives the commands that give one record the value of an item, for `undo` and `apply`."""
+
+import math
+import time
+from collections.abc import Iterator
+from typing import Any
+
+from clustermapctl.record_names import RECORD_KINDS, select_identity
+
+# The fields of an item that its creation command takes besides the identity.
+_WRITTEN_FIELDS = {
+    "agent": "public_key rack needs_session_proofs",
+    "attribute": "value",
+    "client": "public_keys pools sections",
+    "daemon": "host rack weight device_class public_key",
+    "override": "daemons",
+    "pool": "pg_count id size erasure min_size failure_domain device_class quota_bytes",
+    "relay": "address rack",
+}
+# A command that omits one of these fields keeps its value.
+_UNRESTRICTED_VALUES = {"sections": ["topology", "pools", "access"], "rack": ""}
+# What clears a field in an update, unless it is an empty string.
+_EMPTY_VALUES: dict[str, Any] = {"sites": [], "copies_per_site": 0}
+
+
+def _select_differences(target: Any, current: Any, names: str) -> dict[str, Any]:
+    return {
+        name: _EMPTY_VALUES.get(name, "") if target.get(name) is None else target[name]
+        for name in names.split()
+        if target.get(name) != current.get(name)
+    }
+
+
+def _update_daemon(target: Any, current: Any, is_host_moved: bool) -> Iterator[dict[str, Any]]:
+    identity = {"id": target["id"]}
+    if weight := _select_differences(target, current, "weight"):
+        yield {"type": "daemon.reweight"} | identity | weight
+    if location := _select_differences(target, current, "host device_class" + " rack" * (not is_host_moved)):
+        yield {"type": "daemon.update"} | identity | location
+    if target.get("in") != current.get("in"):
+        yield {"type": "daemon.mark_in" if target["in"] else "daemon.mark_out"} | identity
+
+
+def _update_pool(target: Any, current: Any) -> Iterator[dict[str, Any]]:
+    fields = _select_differences(target, current, "size min_size pg_count quota_bytes failure_domain device_class")
+    fields |= {"min_size": target["min_size"]} if "size" in fields and "min_size" in target else {}
+    update = {"type": "pool.update", "name": current["name"]}
+    if fields:
+        yield update | fields
+    if target["name"] != current["name"]:
+        yield update | {"new_name": target["name"]}
+
+
+def _write_record(kind: str, target: Any, current: Any) -> Iterator[dict[str, Any]]:
+    command_type, names = RECORD_KINDS[kind].creation, _WRITTEN_FIELDS.get(kind, "")
+    identity = select_identity(kind, target)
+    fields = {name: target[name] for name in names.split() if target.get(name) is not None}
+    fields = {name: value for name, value in _UNRESTRICTED_VALUES.items() if (current or {}).get(name)} | fields
+    if "erasure" in fields:
+        fields.pop("size", None)
+    if kind == "client" and target.get("owner") != (current or {}).get("owner") and "owner" in target:
+        fields["owner"] = target["owner"]
+    if kind == "blocklist" and target["expires_at_ms"]:
+        fields["ttl_seconds"] = max(1, math.ceil(target["expires_at_ms"] / 1000 - time.time()))
+        # Otherwise the entry would keep the later expiry.
+        fields |= {"force": True} if current else {}
+    yield {"type": command_type} | identity | fields
+    if kind == "daemon" and (target["in"] or not target["mark_in_on_boot"]):
+        yield {"type": "daemon.mark_in" if target["in"] else "daemon.mark_out"} | identity
+    if kind == "client" and target.get("instance_ids") != (current or {}).get("instance_ids"):
+        assignment = {name: target[name] for name in ["instance_ids"] if name in target}
+        yield {"type": "client.assign" if assignment else "client.unassign"} | identity | assignment
+
+
+def _write_flag(target: Any, current: Any) -> Iterator[dict[str, Any]]:
+    """flag.set neither starts nor ends a maintenance."""
+    if target.get("maintenance"):
+        yield {"type": "maintenance.enter", "scope": target["scope"]}
+        return
+    if current is not None:
+        yield {"type": "maintenance.exit", "scope": target["scope"]}
+    yield from _write_record("flag", target, current)
+
+
+def plan_write(kind: str, target: Any, current: Any, is_host_moved: bool = False) -> list[dict[str, Any]]:
+    """`current` is None for a new record. With `is_host_moved`, a host.move gives a daemon its rack."""
+    if kind == "rack":
+        return [{"type": "rack.move", "rack": target["rack"], "site": target["site"]}]
+    if kind == "flag":
+        return list(_write_flag(target, current))
+    if kind == "pool" and current is not None:
+        return list(_update_pool(target, current))
+    if kind == "daemon" and current is not None:
+        return list(_update_daemon(target, current, is_host_moved))
+    return list(_write_record(kind, target, current))
+
+
+def make_removal(kind: str, item: Any) -> dict[str, Any]:
+    command = {"type": RECORD_KINDS[kind].removal} | select_identity(kind, item)
+    if kind == "pool":
+        return command | {"confirm": item["name"]}
+    return command | {"site": ""} if kind == "rack" else command
