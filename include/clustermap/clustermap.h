@@ -54,6 +54,9 @@ typedef enum clustermap_error {
   CLUSTERMAP_INDEX_FAILED /* An epoch has a record that this library, its agent or the members cannot index. */
 } clustermap_error;
 
+/* Returns the release of the loaded library as a static string: MAJOR.MINOR.PATCH. */
+const char* clustermap_get_version(void);
+
 /* Returns a static string, such as "not_found". */
 const char* clustermap_get_error_name(clustermap_error error);
 /* Copies the message of this thread's last failed call, as snprintf() does, and returns its full length. */

@@ -2,6 +2,7 @@
 #include <cstdio>
 
 #include "client/c_api/support.h"
+#include "protocol/release.h"
 
 namespace clustermap::client {
 namespace {
@@ -59,6 +60,9 @@ clustermap_error report_exception() {
 }
 
 }  // namespace clustermap::client
+
+// NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): it is a string literal.
+const char* clustermap_get_version() { return clustermap::get_release().data(); }
 
 const char* clustermap_get_error_name(clustermap_error error) {
   if (error == CLUSTERMAP_OK) return "ok";
