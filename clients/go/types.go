@@ -493,12 +493,33 @@ type Daemon struct {
 	Full *bool `json:"full,omitempty"`
 	// What it held before this epoch was marked lost, or released.
 	LostEpoch *int64 `json:"lost_epoch,omitempty"`
+	// The `up_from_epoch` of the latest boot whose stop was confirmed.
+	StoppedBootEpoch *int64 `json:"stopped_boot_epoch,omitempty"`
 	// The PGs that are placed on it. Only in `/v1/daemons/ID`, unless the map has millions of PGs.
 	PGCount *int64 `json:"pg_count,omitempty"`
 	// The highest epoch that it has confirmed. Only in `/v1/daemons/ID`.
 	AliveThroughEpoch *int64 `json:"alive_through_epoch,omitempty"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
+}
+
+// Declare that the process of a daemon's boot is powered off, so that barriers stop waiting for it. Its data is
+// not lost, so PGs still wait for it. A daemon that is up needs `force`, and is marked down. Needs the role
+// operator.
+type DaemonConfirmStopped struct {
+	// The daemon id.
+	ID int64 `json:"id"`
+	// Identifies the boot.
+	UpFromEpoch int64  `json:"up_from_epoch"`
+	IfVersion   *int64 `json:"if_version,omitempty"`
+	Force       *bool  `json:"force,omitempty"`
+}
+
+func (DaemonConfirmStopped) isCommand() {}
+
+func (command DaemonConfirmStopped) MarshalJSON() ([]byte, error) {
+	type fields DaemonConfirmStopped
+	return encodeCommand("daemon.confirm_stopped", fields(command))
 }
 
 // Add a daemon, which is down and out until its first boot. Needs the role operator.
@@ -1404,6 +1425,8 @@ type ListEpochsQuery struct {
 	Kind *string `json:"kind,omitempty"`
 	// Only changes whose name starts with these whole words.
 	Name *string `json:"name,omitempty"`
+	// Only changes whose name starts with these characters.
+	Prefix *string `json:"prefix,omitempty"`
 	// Include the changes, each with the item that it replaced.
 	PreviousItems *bool `json:"previous_items,omitempty"`
 	// Whether changes name a pool as their epoch did, or as it is named now. The default is `epoch`, and `current`
@@ -2398,8 +2421,13 @@ type Usage struct {
 }
 
 type WaitForBarrierQuery struct {
-	Epoch     int64  `json:"epoch"`
-	TimeoutMs *int64 `json:"timeout_ms,omitempty"`
+	Epoch int64 `json:"epoch"`
+	// The PGs of this pool count. May be repeated. Without `pool` and `client`, all PGs count.
+	Pool []string `json:"pool,omitempty"`
+	// The PGs of each pool count that this client could use in any epoch that an unconfirmed daemon may hold. May be
+	// repeated.
+	Client    []string `json:"client,omitempty"`
+	TimeoutMs *int64   `json:"timeout_ms,omitempty"`
 	// Fail with 503 instead of serving stale data.
 	Consistency *string `json:"consistency,omitempty"`
 	// Fail with 503 if the member has not reached this epoch.

@@ -13,12 +13,6 @@ constexpr Duration kMaxAnsweredLag{1000};
 // From the sending of a heartbeat. The rest of the barrier's 3 s lets a declaration reach the peer.
 constexpr Duration kAnswerLifetime{2000};
 
-bool is_declared_stopped(const ClusterMap& map, DaemonId id, const std::string& instance_id) {
-  const auto daemon = map.find_daemon_details(id);
-  return !daemon || instance_id != daemon->instance_id ||
-         (!daemon->is_up && daemon->lost_epoch >= daemon->up_from_epoch);
-}
-
 // Repeats `request` until any process answers at `address`.
 void send_declaration(const std::stop_token& stop_token, const std::string& address, const Json& request) {
   while (!stop_token.stop_requested()) {
@@ -38,7 +32,7 @@ class DeclarationSender {
   DeclarationSender(DaemonId own_id, DaemonId peer_id) : own_id_(own_id), peer_id_(peer_id) {}
 
   void update_map(const ClusterMap& map) {
-    if (process_ && is_declared_stopped(map, peer_id_, process_->instance_id) &&
+    if (process_ && map.is_declared_stopped(peer_id_, process_->instance_id) &&
         std::exchange(declared_boot_epoch_, process_->up_from_epoch) != process_->up_from_epoch) {
       const Json request{{"type", "declare_stopped"},
                          {"sender_id", own_id_},
@@ -79,7 +73,8 @@ Json Heartbeats::handle_request(const Json& request) const {
   const ClusterMap map = client_.get_map();
   const auto own_daemon = map.find_daemon_details(own_id_);
   return {{"epoch", map.get_epoch()},
-          {"is_sender_stopped", is_declared_stopped(map, request.at("sender_id"), request.at("instance_id"))},
+          {"is_sender_stopped",
+           map.is_declared_stopped(request.at("sender_id"), request.at("instance_id").get<std::string>())},
           {"instance_id", client_.get_instance_id()},
           {"witness_sequence", client_.get_witness_sequence()},
           {"public_key", own_daemon ? own_daemon->public_key : ""}};

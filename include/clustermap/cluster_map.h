@@ -121,6 +121,9 @@ class ClusterMap {
   // or released its disk. A daemon that is down, out, replaced or removed is not lost for that reason. Use the newest
   // map.
   bool is_daemon_lost(DaemonId daemon_id, Epoch epoch) const;
+  // Whether barriers no longer wait for that process of the daemon: another has booted since, or an operator has
+  // confirmed its stop, marked it lost, or replaced or removed it. Also true in a map from before the process's boot.
+  bool is_declared_stopped(DaemonId daemon_id, std::string_view instance_id) const;
   std::optional<PoolInfo> find_pool(PoolId pool_id) const;
   std::optional<PoolInfo> find_pool(std::string_view pool_name) const;
   std::vector<PoolInfo> list_pools() const;

@@ -171,6 +171,9 @@ clustermap_error clustermap_find_daemon(const clustermap_map* map, uint32_t daem
 /* Sets `*is_lost` if peering may stop waiting for the data that the daemon had in `epoch`. */
 clustermap_error clustermap_is_daemon_lost(const clustermap_map* map, uint32_t daemon_id, uint64_t epoch,
                                            bool* is_lost);
+/* Sets `*is_stopped` if barriers no longer wait for that process of the daemon, or the map precedes its boot. */
+clustermap_error clustermap_is_declared_stopped(const clustermap_map* map, uint32_t daemon_id, const char* instance_id,
+                                                bool* is_stopped);
 clustermap_error clustermap_find_pool(const clustermap_map* map, const char* pool_name, clustermap_pool* pool);
 clustermap_error clustermap_find_pool_by_id(const clustermap_map* map, uint32_t pool_id, clustermap_pool* pool);
 /* These set `*count` also with CLUSTERMAP_BUFFER_TOO_SMALL. */

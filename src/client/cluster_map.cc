@@ -11,6 +11,7 @@
 #include "map/keys.h"
 #include "map/placement.h"
 #include "map/record_codec.h"
+#include "map/serving.h"
 #include "map/tombstones.h"
 
 namespace clustermap::inline v1 {
@@ -166,6 +167,11 @@ bool ClusterMap::is_daemon_lost(DaemonId daemon_id, Epoch epoch) const {
   const auto* tombstone = find_table<fb::Tombstone>(*state_, map::make_tombstone_key(daemon_id));
   if (tombstone != nullptr && tombstone->lost_epoch() > epoch) return true;
   return daemon != nullptr ? daemon->lost_epoch() > epoch : tombstone == nullptr;
+}
+
+bool ClusterMap::is_declared_stopped(DaemonId daemon_id, std::string_view instance_id) const {
+  const auto* daemon = find_table<fb::Daemon>(*state_, map::make_daemon_key(daemon_id));
+  return daemon == nullptr || map::to_view(daemon->instance_id()) != instance_id || map::is_declared_stopped(*daemon);
 }
 
 std::optional<PoolInfo> ClusterMap::find_pool(PoolId pool_id) const {

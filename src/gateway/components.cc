@@ -35,6 +35,7 @@ ReplicaClient::Handlers make_replica_handlers(Components& parts) {
   handlers.on_snapshot = [&parts] {
     parts.daemon_processes.handle_snapshot(parts.replica.get_state(), os::BootClock::now());
     parts.declaration_poller.start_poll();
+    parts.grant_history.handle_snapshot(parts.replica.get_state());
     parts.pool_history.handle_snapshot();
     parts.workers.reload_records();
     parts.epoch_waiters.notify_waiters(parts.replica.get_state().epoch);
@@ -42,6 +43,7 @@ ReplicaClient::Handlers make_replica_handlers(Components& parts) {
   handlers.on_update = [&parts](const pb::StateUpdate& update) {
     parts.daemon_processes.handle_delta(parts.replica.get_state(), update.delta(), os::BootClock::now());
     parts.declaration_poller.start_poll();
+    parts.grant_history.handle_delta(parts.replica.get_state(), update.delta());
     parts.pool_history.handle_delta(update.delta());
     parts.workers.refresh_records();
     parts.epoch_waiters.notify_waiters(parts.replica.get_state().epoch);

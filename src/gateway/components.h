@@ -23,6 +23,7 @@ struct Components {
   Submitter submitter;
   FaultTracker faults;
   RelayQueries relays;
+  GrantHistory grant_history{std::bind_front(&ReplicaClient::send_request, &replica)};
   DeclarationPoller declaration_poller{daemon_processes, relays};
   ControllerQueries controller;
   HealthMonitor health;

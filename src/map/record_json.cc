@@ -73,6 +73,8 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
      }},
     {{"lost_epoch", kUnsigned, "What it held before this epoch was marked lost, or released", kOptional},
      write_member<&fb::Daemon::lost_epoch>},
+    {{"stopped_boot_epoch", kUnsigned, "The `up_from_epoch` of the latest boot whose stop was confirmed", kOptional},
+     write_member<&fb::Daemon::stopped_boot_epoch>},
     {{"pg_count", kUnsigned,
       "The PGs that are placed on it. Only in `/v1/daemons/ID`, unless the map has millions of PGs", kOptional},
      write_pg_count},

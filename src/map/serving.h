@@ -6,9 +6,10 @@
 // soon after it is marked down. By peering it continues on a stale map until its peers refuse it.
 namespace clustermap::map {
 
-// A replacement or a mark as lost declares that the process of the latest boot has ended.
+// A replacement, a mark as lost and daemon.confirm_stopped declare that the process of the latest boot has ended.
 inline bool is_declared_stopped(const fb::Daemon& daemon) {
-  return !daemon.up() && (to_view(daemon.instance_id()).empty() || daemon.lost_epoch() >= daemon.up_from_epoch());
+  return !daemon.up() && (to_view(daemon.instance_id()).empty() ||
+                          std::max(daemon.lost_epoch(), daemon.stopped_boot_epoch()) >= daemon.up_from_epoch());
 }
 
 // Whether the process of the latest boot may serve for any length of time without a further epoch. One that has asked

@@ -242,14 +242,15 @@ EpochNumber limit_lost_epoch(EpochNumber lost_epoch, EpochNumber up_from_epoch) 
 }
 
 // Any disk may have booted in the hidden epochs and hold the only copy of a write, so the source proves of none that
-// it is lost, unused or retired.
+// it is lost, unused or retired, or that its process has stopped.
 void assume_hidden_boots(Plan& plan) {
   std::set<DaemonId> lost_ids;
   visit_records<fb::Daemon>(plan.records, map::kDaemonPrefix, [&](std::string_view key, const fb::Daemon& record) {
     fb::DaemonT daemon = map::unpack_record(record);
     const bool is_lost = !daemon.up && daemon.lost_epoch > daemon.up_from_epoch;
     const bool is_unused = !daemon.up && daemon.instance_id.empty() && !daemon.public_key.empty();
-    if (!is_lost && !is_unused) return;
+    if (!is_lost && !is_unused && daemon.stopped_boot_epoch == 0) return;
+    daemon.stopped_boot_epoch = 0;
     if (is_lost) lost_ids.insert(daemon.id);
     if (is_unused) daemon.instance_id = map::kUnknownInstanceId;
     daemon.lost_epoch = limit_lost_epoch(daemon.lost_epoch, daemon.up_from_epoch);
@@ -264,6 +265,7 @@ void assume_hidden_boots(Plan& plan) {
         for (const auto& disk : tombstone.disks) {
           tombstone.lost_epoch = limit_lost_epoch(tombstone.lost_epoch, disk->daemon->up_from_epoch);
           disk->daemon->lost_epoch = limit_lost_epoch(disk->daemon->lost_epoch, disk->daemon->up_from_epoch);
+          disk->daemon->stopped_boot_epoch = 0;
         }
         // Peering asks every daemon that has a record, but a removed one only about the epochs before its tombstone's.
         if (!plan.records.find_record(map::make_daemon_key(tombstone.id)))

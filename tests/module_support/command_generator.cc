@@ -120,6 +120,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {kControllerPrincipal, R"({"type": "daemon.set_full", "id": 24, "up_from_epoch": 1, "full": true})"_json},
       {kControllerPrincipal, R"({"type": "daemon.fail", "id": 24, "up_from_epoch": 1, "reason": "reports"})"_json},
       {kControllerPrincipal, R"({"type": "daemon.cancel_boot", "id": 24, "up_from_epoch": 1})"_json},
+      {"operator", R"({"type": "daemon.confirm_stopped", "id": 24, "up_from_epoch": 1})"_json},
       {kControllerPrincipal, R"({"type": "daemon.auto_out", "id": 24, "up_from_epoch": 1})"_json},
       {"admin", R"({"type": "daemon.set_key", "id": 24})"_json},
       {"operator", {{"type", "daemon.replace"}, {"id", 24}, {"public_key", key}}},

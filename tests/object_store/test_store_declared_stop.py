@@ -54,6 +54,9 @@ def stop_unrelated_daemons(store, acting_daemons, daemon_count):
         ("daemon.mark_lost", "running"),
         ("daemon.replace", "running"),
         ("daemon.remove", "running"),
+        ("daemon.confirm_stopped", "running"),
+        ("daemon.confirm_stopped", "unreachable"),
+        ("daemon.confirm_stopped", "unknown_address"),
         ("daemon.mark_lost", "restarted"),
         ("daemon.mark_lost", "unreachable"),
         ("daemon.mark_lost", "unreachable_or_down"),
@@ -83,7 +86,11 @@ def test_fenced_instance_cannot_write_after_a_successful_barrier(create_cluster,
             command = {"type": command_type, "force": True}
             if command_type == "daemon.replace":
                 command["public_key"] = create_key_file(store.cluster.directory / "new.pem")
-            store.apply_command("batch", commands=[command | {"id": daemon.id} for daemon in daemons])
+            commands = [command | {"id": daemon.id} for daemon in daemons]
+            if command_type == "daemon.confirm_stopped":
+                for entry in commands:
+                    entry["up_from_epoch"] = store.get_json(f"/v1/daemons/{entry['id']}")["item"]["up_from_epoch"]
+            store.apply_command("batch", commands=commands)
             assert request_barrier(store, epoch, 50_000)["reached"]
             check_promise(not try_fenced_write(primary), "the fenced instance wrote")
 

@@ -13,6 +13,7 @@ from clustermap.transport import MAX_HISTORY_PAGE_SIZE, Transport, encode_body, 
 
 # Short, because a member that loses quorum reports that only at the end of a poll.
 _REPORT_WAIT_S = 10
+_MAX_BARRIER_NAME_COUNT = 100
 _POLL_WAIT_MS = 2000
 
 
@@ -192,21 +193,23 @@ class Client(Transport):
                 page_size = count // 2  # Trimming has advanced meanwhile.
         return cast(Page[responses.Epoch], page)
 
-    def poll_epochs(self, since: int, *, kinds: Sequence[str] = (), name: str | None = None) -> Page[responses.Epoch]:
+    def poll_epochs(
+        self, since: int, *, kinds: Sequence[str] = (), name: str | None = None, prefix: str | None = None
+    ) -> Page[responses.Epoch]:
         """Returns epochs from `since` with their changes, or no items if none appears within 2 s.
 
-        `kinds` and `name` select changes, and epochs without one are omitted, so continue at `next_cursor`.
+        `kinds`, `name` and `prefix` select changes, and epochs without one are omitted, so continue at `next_cursor`.
         """
         parameters = {"since": since, "changes": True, "wait_ms": _POLL_WAIT_MS}
-        filters = {"kind": ",".join(kinds) or None, "name": name}
+        filters = {"kind": ",".join(kinds) or None, "name": name, "prefix": prefix}
         return cast(Page[responses.Epoch], self.read_json("/v1/epochs", parameters | filters, _POLL_WAIT_MS / 1000))
 
     def watch_epochs(
-        self, since: int, *, kinds: Sequence[str] = (), name: str | None = None
+        self, since: int, *, kinds: Sequence[str] = (), name: str | None = None, prefix: str | None = None
     ) -> Iterator[responses.Epoch]:
         """Yields every epoch that `poll_epochs` selects from `since` once, in order, and waits for new ones."""
         while True:
-            page = self.poll_epochs(since, kinds=kinds, name=name)
+            page = self.poll_epochs(since, kinds=kinds, name=name, prefix=prefix)
             yield from page["items"]
             since = int(page["next_cursor"] or since)
 
@@ -229,9 +232,23 @@ class Client(Transport):
         """True if the answering member has heard of a session, current or past, of this instance."""
         return bool(self.read_json("/v1/instances", {"client": client, "instance_id": instance_id})["seen"])
 
-    def wait_for_barrier(self, epoch: int, timeout_s: float = 10) -> responses.Barrier:
-        """Returns once the daemons enforce `epoch`. Raises BarrierTimeoutError after `timeout_s` (at most 60)."""
+    def wait_for_barrier(
+        self, epoch: int, timeout_s: float = 10, *, pools: Sequence[str] = (), clients: Sequence[str] = ()
+    ) -> responses.Barrier:
+        """Returns once the daemons enforce `epoch`. Raises BarrierTimeoutError after `timeout_s` (at most 60).
+
+        With `pools` or `clients`, only the PGs of those pools count, and of the pools that those clients could use.
+        """
         parameters = {"epoch": epoch, "timeout_ms": max(1, round(timeout_s * 1000))}
+        # A barrier for all pools includes the requested one. It serves if the names exceed the limit of a request's
+        # header, or the member has release 0.5.
+        if 0 < len(pools) + len(clients) <= _MAX_BARRIER_NAME_COUNT:
+            try:
+                scope = {"pool": list(pools), "client": list(clients)}
+                return cast(responses.Barrier, self.read_json("/v1/barrier", parameters | scope, timeout_s))
+            except RequestError as error:
+                if error.field not in scope or "is unknown" not in error.message:
+                    raise
         return cast(responses.Barrier, self.read_json("/v1/barrier", parameters, timeout_s))
 
     def check_safe_to_stop(

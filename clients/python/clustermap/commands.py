@@ -188,6 +188,14 @@ class DaemonSetKey(TypedDict):
     force: NotRequired[bool]
 
 
+class DaemonConfirmStopped(TypedDict):
+    type: Literal["daemon.confirm_stopped"]
+    id: int
+    up_from_epoch: int
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 class OverrideSet(TypedDict):
     type: Literal["override.set"]
     pool: str
@@ -415,6 +423,7 @@ Command = (
     | DaemonRestoreDisk
     | DaemonMarkLost
     | DaemonSetKey
+    | DaemonConfirmStopped
     | OverrideSet
     | OverrideRemove
     | PoolCreate

@@ -9,7 +9,7 @@ from clustermap.subscriber import Subscriber, check_result
 
 __all__ = [
     "DaemonProcess", "Heartbeat", "PgMapping", "Tombstone", "get_object_mapping", "get_pg_mapping", "is_daemon_lost",
-    "list_tombstones",
+    "is_declared_stopped", "list_tombstones",
 ]
 
 
@@ -72,6 +72,14 @@ def is_daemon_lost(subscriber: Subscriber, daemon_id: int, epoch: int) -> bool:
     arguments = ctypes.c_uint32(daemon_id), ctypes.c_uint64(epoch), ctypes.byref(is_lost)
     check_result(native.load_library().clustermap_is_daemon_lost(ctypes.byref(subscriber.get_native_map()), *arguments))
     return is_lost.value
+
+
+def is_declared_stopped(subscriber: Subscriber, daemon_id: int, instance_id: str) -> bool:
+    """Whether barriers no longer wait for that process of the daemon, or `subscriber.state` precedes its boot."""
+    is_stopped, current_map = ctypes.c_bool(), ctypes.byref(subscriber.get_native_map())
+    arguments = ctypes.c_uint32(daemon_id), instance_id.encode(), ctypes.byref(is_stopped)
+    check_result(native.load_library().clustermap_is_declared_stopped(current_map, *arguments))
+    return is_stopped.value
 
 
 def list_tombstones(subscriber: Subscriber) -> list[Tombstone]:

@@ -51,6 +51,7 @@ Daemon = TypedDict(
         "recent_down_count": int,
         "full": NotRequired[bool],
         "lost_epoch": NotRequired[int],
+        "stopped_boot_epoch": NotRequired[int],
         "pg_count": NotRequired[int],
         "alive_through_epoch": NotRequired[int],
         "version": int,

@@ -140,12 +140,13 @@ class Transport:
                 for name, value in {**defaults, **(parameters or {})}.items()
                 if value is not None
             },
+            doseq=True,
             quote_via=quote,
         )
         return f"{path}?{query}" if query else path
 
     def read_json(self, path: str, parameters: Parameters | None = None, wait_s: float = 0) -> Any:
-        """Omits the parameters whose value is None."""
+        """Omits the parameters whose value is None, and repeats one for each element of a list."""
         queried_id = unquote(path.removeprefix(_RESULT_PATH_PREFIX)) if path.startswith(_RESULT_PATH_PREFIX) else None
         target = self.make_read_target(path, parameters)
         return self.send_request(Request("GET", target, wait_s=wait_s, queried_request_id=queried_id))

@@ -93,7 +93,8 @@ def get_tree(invocation: Invocation) -> Any:
 
 def wait_for_barrier(invocation: Invocation) -> Any:
     epoch = invocation.options.epoch or _get_current_epoch(invocation.client)
-    return invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout)
+    scope = {"pools": invocation.options.pool or (), "clients": invocation.options.client or ()}
+    return invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout, **scope)
 
 
 def _get_current_epoch(client: Client) -> int:
@@ -114,7 +115,7 @@ def watch_epochs(invocation: Invocation) -> None:
     previous_warning = None
     while remaining_count > 0:
         try:
-            page = client.poll_epochs(next_epoch, kinds=options.kind or (), name=options.name)
+            page = client.poll_epochs(next_epoch, kinds=options.kind or (), name=options.name, prefix=options.prefix)
             next_epoch = int(page["next_cursor"] or next_epoch)
             epochs, warning = page["items"], "no member has quorum" if page["stale"] else None
         except UnavailableError as error:

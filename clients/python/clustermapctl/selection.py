@@ -26,14 +26,18 @@ def list_locations(invocation: Invocation) -> list[tuple[str, str]]:
     return [(level, name) for level in LOCATION_LEVELS if (name := getattr(invocation.options, level))]
 
 
-def list_selected_ids(invocation: Invocation) -> list[int]:
-    options = invocation.options
+def _find_selected_location(invocation: Invocation) -> tuple[str, str] | None:
+    """Returns None if the daemons are selected by their ids."""
     locations = list_locations(invocation)
-    if bool(options.id) + len(locations) != 1:
+    if bool(invocation.options.id) + len(locations) != 1:
         raise UsageError("expected either daemon ids, --host, --rack or --site")
-    if options.id:
-        return list(dict.fromkeys(options.id))
-    ids = [daemon["id"] for daemon in _list_location_daemons(invocation, *locations[0])]
+    return locations[0] if locations else None
+
+
+def list_selected_ids(invocation: Invocation) -> list[int]:
+    if not (location := _find_selected_location(invocation)):
+        return list(dict.fromkeys(invocation.options.id))
+    ids = [daemon["id"] for daemon in _list_location_daemons(invocation, *location)]
     if len(ids) > values.MAX_BATCH_SIZE:
         raise UsageError(f"the selection has {len(ids)} daemons, and one request takes {values.MAX_BATCH_SIZE}")
     return ids
@@ -69,6 +73,42 @@ def run_command(invocation: Invocation) -> Any:
             raise
         invocation.options.id = earlier_ids
     return writes.run_daemon_command(invocation)
+
+
+def confirm_stopped_daemons(invocation: Invocation) -> Any:
+    """A site may need several batches. Returns the result of the last."""
+    options = invocation.options
+    commands = [
+        writes.build_command(invocation, id=daemon_id, up_from_epoch=epoch)
+        for daemon_id, epoch in _read_boot_epochs(invocation).items()
+    ]
+    size = values.MAX_BATCH_SIZE
+    batches = [writes.combine_commands(commands[index:index + size]) for index in range(0, len(commands), size)]
+    if len(batches) > 1 and options.request_id:
+        raise UsageError(f"--request-id names one request, and {len(commands)} daemons need {len(batches)}")
+    if not options.dry_run:
+        writes.confirm_commands(invocation, commands)
+        options.yes = True
+    for batch in batches[:-1]:
+        writes.submit_command(invocation, batch)
+    return writes.submit_and_wait(invocation, batches[-1])
+
+
+def _read_boot_epochs(invocation: Invocation) -> dict[int, int]:
+    """Returns the `up_from_epoch` of each selected daemon."""
+    options = invocation.options
+    location = _find_selected_location(invocation)
+    if options.up_from_epoch is not None:
+        if len(options.id) != 1:
+            raise UsageError("--up-from-epoch needs exactly one daemon id")
+        return {options.id[0]: options.up_from_epoch}
+    if location:
+        return {daemon["id"]: daemon["up_from_epoch"] for daemon in _list_location_daemons(invocation, *location)}
+    parameters = {"count_pgs": False, "consistency": "linearizable"}
+    return {
+        daemon_id: invocation.client.read_json(f"/v1/daemons/{daemon_id}", parameters)["item"]["up_from_epoch"]
+        for daemon_id in options.id
+    }
 
 
 def _list_location_daemons(invocation: Invocation, level: str, name: str) -> list[Any]:

@@ -75,11 +75,14 @@ _OVERVIEW = [
         make_integer("--count", "exit after N epochs", True, is_field=False),
         Argument("--kind", "only changes of this kind of record, such as client; repeatable", action="append"),
         Argument("--name", "only changes of records whose name starts with these words, such as vm-17"),
+        Argument("--prefix", "only changes of records whose name starts with these characters, such as vm-"),
         run=reads.watch_epochs,
     ),
     _define_read(
         "barrier wait", "Wait until the daemons enforce an epoch", "/v1/barrier",
         shared.OPTIONAL_EPOCH, shared.WAIT_TIMEOUT,
+        Argument("--pool", "wait for the PGs of this pool, and not of all; repeatable", action="append"),
+        Argument("--client", "likewise for the pools that this client could use; repeatable", action="append"),
         run=reads.wait_for_barrier, render=views.render_barrier,
     ),
     Operation(
@@ -134,6 +137,10 @@ _CUSTOMIZATIONS = {
     "daemon mark-out": _FOR_SEVERAL_DAEMONS,
     "daemon mark-down": _FOR_SEVERAL_DAEMONS,
     "daemon mark-lost": _FOR_SEVERAL_DAEMONS,
+    "daemon confirm-stopped": Customization(
+        [*selection.ARGUMENTS, make_integer("--up-from-epoch", "the boot of one daemon (default: the latest)")],
+        run=selection.confirm_stopped_daemons,
+    ),
     "acting-group list": Customization(render=views.render_acting_sets, name="acting-set list"),
     "daemon remove": _FOR_SEVERAL_DAEMONS,
     "daemon release-disk": Customization(selection.ARGUMENTS, run=selection.run_tombstone_command),

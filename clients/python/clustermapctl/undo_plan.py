@@ -26,6 +26,7 @@ _UNRELATED_TYPES = ("daemon.confirm_alive", "daemon.set_source", "blocklist.conf
 _IRREVERSIBLE_TYPES = {
     "daemon.mark_down": "only its next boot marks a daemon up",
     "daemon.mark_lost": "its peers have already given up its data",
+    "daemon.confirm_stopped": "barriers may already have succeeded without its process",
     "daemon.release_disk": "the disk may be erased",
     "daemon.restore_disk": "use `daemon replace` or `daemon remove`",
     "feature.require": "subscribers may already rely on the feature",

@@ -19,6 +19,10 @@ from clustermapctl.order_condition import submit_unless_conflict
 from clustermapctl.undo_plan import parse_commands
 
 _TOKEN_BYTE_COUNT = 32
+# By command type: the field that names the only client whose access the command restricts.
+_CLIENT_FIELDS = {"blocklist.add": "client"} | dict.fromkeys(
+    ("client.assign", "client.grant", "client.revoke", "client.set_keys"), "name"
+)
 
 
 def confirm_action(invocation: Invocation, description: str) -> None:
@@ -81,6 +85,12 @@ def read_recorded_commands(client: Client, result: Any) -> list[Any]:
     return parse_commands(epochs.find_result(client, result["log_index"])) or []
 
 
+def _list_restricted_clients(command: Any) -> list[str]:
+    """Returns no name if `command` may restrict any client, so that its barrier covers every pool."""
+    names = {entry.get(_CLIENT_FIELDS.get(entry["type"])) for entry in flatten_commands([command])}
+    return [] if None in names else sorted(names)
+
+
 def wait_for_enforcement(invocation: Invocation, command: Any, result: Any) -> Any:
     """With --wait, adds the barrier of the applied `command` to its `result`."""
     if not invocation.options.wait or invocation.options.dry_run:
@@ -95,7 +105,9 @@ def wait_for_enforcement(invocation: Invocation, command: Any, result: Any) -> A
         result = result | {"unknown_targets": unknown_targets}
         invocation.exit_code = EXIT_UNKNOWN_TARGET
     try:
-        return result | {"barrier": invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout)}
+        clients = _list_restricted_clients(command)
+        barrier = invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout, clients=clients)
+        return result | {"barrier": barrier}
     except RequestError as error:
         # Any other exit code would state that the command had no effect.
         response = result | {"barrier": error.response, "error": error.response["error"]}

@@ -147,6 +147,14 @@ clustermap_error clustermap_is_daemon_lost(const clustermap_map* map, uint32_t d
   });
 }
 
+clustermap_error clustermap_is_declared_stopped(const clustermap_map* map, uint32_t daemon_id, const char* instance_id,
+                                                bool* is_stopped) {
+  return call_guarded([&] {
+    *is_stopped = get_stored_map(map).is_declared_stopped(daemon_id, instance_id);
+    return CLUSTERMAP_OK;
+  });
+}
+
 clustermap_error clustermap_list_tombstones(const clustermap_map* map, clustermap_tombstone* tombstones,
                                             size_t capacity, size_t* count) {
   return call_guarded([&] {

@@ -121,7 +121,8 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   // A snapshot shows a process that was marked lost in a skipped epoch.
   if (!is_same_process && daemon->serves_by_peering() && daemon->down_reason() != fb::DownReason::Shutdown &&
       !process.instance_id.empty() && map::is_declared_stopped(*daemon))
-    add_declaration(process, daemon->lost_epoch());
+    add_declaration(process,
+                    daemon->lost_epoch() >= daemon->up_from_epoch() ? EpochNumber(daemon->lost_epoch()) : state.epoch);
   const std::vector<std::string_view> device_classes = map::list_data_classes(*daemon);
   process.device_classes.assign(device_classes.begin(), device_classes.end());
 }

@@ -6,6 +6,7 @@ constexpr std::string_view kPriorityCommandNames[] = {
     "blocklist.add",
     "daemon.mark_out",
     "daemon.mark_down",
+    "daemon.confirm_stopped",
     "pool.revoke_grants",
     "flag.set",
     "token.rotate",

@@ -234,7 +234,7 @@ void Router::route_request(const ExchangePtr& exchange) {
       exchange->is_request_id_generated = false;
     }
     check_cluster_id(*exchange);
-    exchange->parameters = parse_parameters(exchange->target);
+    exchange->parameters = parse_parameters(exchange->target, route->repeatable_names);
     check_parameter_names(*route, *exchange);
     if (exchange->has_idempotency_key) check_request_id(exchange->request_id);
     authorize_request(exchange, *route);

@@ -28,6 +28,7 @@ struct Route {
   Access access;
   std::function<void(const ExchangePtr&)> handler;  // Responds now or later, or throws Error.
   std::vector<std::string_view> parameter_names{};
+  std::vector<std::string_view> repeatable_names{};  // Among `parameter_names`.
 };
 
 // Throws Error unless `request_id` is valid.

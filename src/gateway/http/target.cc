@@ -38,6 +38,13 @@ std::vector<std::string_view> split_query(std::string_view target) {
 
 std::string decode_name(std::string_view pair) { return decode_component(pair.substr(0, pair.find('='))); }
 
+std::string decode_value(std::string_view pair) {
+  const size_t separator = pair.find('=');
+  std::string value(separator == std::string_view::npos ? "" : pair.substr(separator + 1));
+  std::ranges::replace(value, '+', ' ');
+  return decode_component(value);
+}
+
 }  // namespace
 
 std::string_view get_path(std::string_view target) {
@@ -55,16 +62,22 @@ std::optional<std::string> match_path(std::string_view pattern, std::string_view
   return decode_component(path.substr(start, end - start));
 }
 
-Parameters parse_parameters(std::string_view target) {
+Parameters parse_parameters(std::string_view target, std::span<const std::string_view> repeatable_names) {
   Parameters parameters;
   for (const std::string_view pair : split_query(target)) {
-    const size_t separator = pair.find('=');
-    std::string value(separator == std::string_view::npos ? "" : pair.substr(separator + 1));
-    std::ranges::replace(value, '+', ' ');
-    const auto [entry, is_new] = parameters.emplace(decode_name(pair), decode_component(value));
-    if (!is_new) throw_invalid_parameter(entry->first, "must not be repeated");
+    const auto [entry, is_new] = parameters.emplace(decode_name(pair), decode_value(pair));
+    if (!is_new && std::ranges::count(repeatable_names, entry->first) == 0)
+      throw_invalid_parameter(entry->first, "must not be repeated");
   }
   return parameters;
+}
+
+std::vector<std::string> list_parameter_values(std::string_view target, std::string_view name) {
+  std::vector<std::string> values;
+  for (const std::string_view pair : split_query(target)) {
+    if (decode_name(pair) == name) values.push_back(decode_value(pair));
+  }
+  return values;
 }
 
 bool is_consistency_parameter(std::string_view name) { return name == "consistency" || name == "min_epoch"; }

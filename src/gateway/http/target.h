@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <limits>
+#include <span>
+#include <vector>
 
 #include "gateway/http/exchange.h"
 
@@ -15,7 +17,9 @@ std::string_view get_path(std::string_view target);
 // Returns the decoded segment that matches the placeholder in `pattern`, such as "{id}", or an empty string if
 // `pattern` has none. Returns nullopt if `path` does not match.
 std::optional<std::string> match_path(std::string_view pattern, std::string_view path);
-Parameters parse_parameters(std::string_view target);
+// Only those of `repeatable_names` may be repeated, and the result has the first value of each.
+Parameters parse_parameters(std::string_view target, std::span<const std::string_view> repeatable_names = {});
+std::vector<std::string> list_parameter_values(std::string_view target, std::string_view name);
 // True for `consistency` and `min_epoch`, which the router handles for every read.
 bool is_consistency_parameter(std::string_view name);
 // Returns `target` without trailing slashes and consistency parameters.

@@ -4,7 +4,10 @@
 #include <fmt/format.h>
 
 #include "base/generation.h"
+#include "gateway/barrier/barrier_scope.h"
 #include "gateway/routes/routes.h"
+#include "map/alive_epochs.h"
+#include "map/keys.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -14,11 +17,12 @@ using UnpeeredPgs = pb::ControllerAnswer::UnpeeredPgs;
 // Gathers the evidence for a Barrier from the relays and the controller.
 class BarrierCollector final : public RelayQueries::Collector {
  public:
-  BarrierCollector(const BarrierServices& services, ExchangePtr exchange, EpochNumber epoch,
+  BarrierCollector(const BarrierServices& services, ExchangePtr exchange, EpochNumber epoch, BarrierScope scope,
                    std::chrono::milliseconds timeout)
       : services_(services),
         exchange_(std::move(exchange)),
         epoch_(epoch),
+        scope_(std::move(scope)),
         timeout_(timeout),
         barrier_(services.daemon_processes, os::BootClock::now()) {}
 
@@ -84,9 +88,29 @@ class BarrierCollector final : public RelayQueries::Collector {
     return "a process that was just marked down or replaced may serve for up to 3 s";
   }
 
+  // A process serves only once it holds its boot, and confirms as alive only an epoch that it holds.
+  EpochNumber find_min_held_epoch(const pb::ControllerQuery::Peering& query) const {
+    const EpochState& state = services_.replica.get_state();
+    EpochNumber epoch = state.epoch;
+    for (const DaemonId id : query.unconfirmed_ids()) {
+      const auto* daemon = map::find_decoded<fb::Daemon>(state.records, map::make_daemon_key(id));
+      const uint64_t boot_epoch = daemon == nullptr ? 0 : daemon->up_from_epoch();
+      epoch =
+          std::min<uint64_t>(epoch, std::max<uint64_t>(boot_epoch, map::find_alive_through_epoch(state.records, id)));
+    }
+    return epoch;
+  }
+
   std::string check_peering() {
     pb::ControllerQuery query;
     *query.mutable_peering() = barrier_.make_peering_query(services_.replica.get_state().records);
+    const EpochNumber held_epoch = find_min_held_epoch(query.peering());
+    if (const auto pool_ids = scope_.find_pools(services_.grant_history, held_epoch)) {
+      auto& ids = *query.mutable_peering()->mutable_pool_ids();
+      ids.erase(std::remove_if(ids.begin(), ids.end(), [&](PoolId id) { return !pool_ids->contains(id); }), ids.end());
+    } else if (check_->answer && check_->answer->count() > 0 && !scope_.client_names.empty()) {
+      services_.grant_history.extend_to_epoch(held_epoch);
+    }
     if (std::string encoded = query.SerializeAsString(); encoded != check_->encoded_query) {
       check_ = std::make_shared<PeeringCheck>(PeeringCheck{.encoded_query = std::move(encoded)});
     }
@@ -107,25 +131,42 @@ class BarrierCollector final : public RelayQueries::Collector {
     const UnpeeredPgs::Pg& pg = check_->answer->first_pgs(0);
     return fmt::format(
         "PG {} of pool {} ({} PGs in all) has not peered, so down daemons may still serve it; start them, or make sure "
-        "that they have stopped and mark them lost",
+        "that they have stopped and run `clustermapctl daemon confirm-stopped`",
         pg.pg(), pg.pool(), check_->answer->count());
   }
 
   const BarrierServices& services_;
   ExchangePtr exchange_;
   EpochNumber epoch_;
+  BarrierScope scope_;
   std::chrono::milliseconds timeout_;
   Barrier barrier_;
   std::shared_ptr<PeeringCheck> check_ = std::make_shared<PeeringCheck>();
 };
 
 void start_barrier(const BarrierServices& services, const ExchangePtr& exchange, EpochNumber epoch,
-                   std::chrono::milliseconds timeout) {
+                   const BarrierScope& scope, std::chrono::milliseconds timeout) {
   pb::RelayQuery query;
   query.set_barrier_epoch(epoch);
   const Status status = services.relays.start_query(
-      exchange->caller.principal, query, std::make_unique<BarrierCollector>(services, exchange, epoch, timeout));
+      exchange->caller.principal, query, std::make_unique<BarrierCollector>(services, exchange, epoch, scope, timeout));
   if (!status) send_error(*exchange, status.error());
+}
+
+BarrierScope parse_scope(const RecordReader& records, std::string_view target) {
+  BarrierScope scope{.client_names = list_parameter_values(target, "client")};
+  for (const std::string& name : scope.client_names) {
+    if (!map::is_valid_name(name)) throw_invalid_parameter("client", fmt::format("must be a name, not {:.64?}", name));
+  }
+  const std::vector<std::string> names = list_parameter_values(target, "pool");
+  std::set<std::string_view> missing_names(names.begin(), names.end());
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* pool = missing_names.empty() ? nullptr : map::decode_record<fb::Pool>(value);
+    if (pool != nullptr && missing_names.erase(map::to_view(pool->name())) > 0) scope.pool_ids.insert(pool->id());
+    return !missing_names.empty();
+  });
+  if (missing_names.empty()) return scope;
+  throw Error{ErrorCode::kNotFound, fmt::format("pool {:.64?} does not exist", *missing_names.begin()), "pool"};
 }
 
 }  // namespace
@@ -137,9 +178,10 @@ void handle_barrier(const BarrierServices& services, const ExchangePtr& exchange
   if (!exchange->parameters.contains("epoch")) throw_invalid_parameter("epoch", "is required");
   const EpochNumber epoch = parse_integer("epoch", exchange->parameters["epoch"], 0, state.epoch);
   const std::chrono::milliseconds timeout(find_integer(exchange->parameters, "timeout_ms", 1, 60'000).value_or(10'000));
+  const BarrierScope scope = parse_scope(state.records, exchange->target);
   // Reads no delta. It fails with `recovering` if the member is still downloading the child of `epoch`.
   services.replica.send_request(make_epochs_request(epoch == 0 ? kMaxInteger : epoch + 1, /*limit=*/0),
-                                [&services, exchange, epoch, timeout](const pb::ReplicaEvent& reply) {
+                                [&services, exchange, epoch, scope, timeout](const pb::ReplicaEvent& reply) {
                                   if (reply.has_error())
                                     return exchange->send_response(make_error_response(*exchange, 503, reply.error()));
                                   // An epoch before the parent of the oldest one may belong to a branch that a restore
@@ -147,7 +189,7 @@ void handle_barrier(const BarrierServices& services, const ExchangePtr& exchange
                                   const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
                                   if (epoch != 0 && epoch + 1 < oldest_epoch)
                                     return exchange->send_response(make_trimmed_response(epoch, oldest_epoch));
-                                  start_barrier(services, exchange, epoch, timeout);
+                                  start_barrier(services, exchange, epoch, scope, timeout);
                                 });
 }
 

@@ -18,10 +18,11 @@ struct EpochQuery {
   uint32_t limit = 1;
   std::set<std::string, std::less<>> kinds{};  // Empty means all.
   std::string name{};                          // Empty means all.
+  std::string prefix{};                        // Of the name.
   bool has_current_pool_names = false;         // Otherwise each pool has the name that it had in the epoch.
   net::Clock::time_point deadline{};           // Of the wait for the first matching epoch.
 
-  bool has_filter() const { return !kinds.empty() || !name.empty(); }
+  bool has_filter() const { return !kinds.empty() || !name.empty() || !prefix.empty(); }
 };
 
 // Describes the consecutive epochs of one page. The changes of one epoch can be megabytes, so they are written as text
@@ -75,8 +76,11 @@ class EpochWriter {
 
   // The filter's name selects the records whose names start with those words, and the rename of a pool by both names.
   bool matches_name(std::string_view key, std::string_view name) const {
-    return query_.name.empty() || name == query_.name || name.starts_with(query_.name + ' ') ||
-           (key.starts_with(map::kPoolPrefix) && pools_.find_replaced_name(key) == query_.name);
+    const auto matches = [this](std::string_view text) {
+      return text.starts_with(query_.prefix) &&
+             (query_.name.empty() || text == query_.name || text.starts_with(query_.name + ' '));
+    };
+    return matches(name) || (key.starts_with(map::kPoolPrefix) && matches(pools_.find_replaced_name(key)));
   }
 
   void write_change(map::JsonWriter& writer, const pb::Write& write, std::string_view name,
@@ -200,7 +204,7 @@ void wait_for_epochs(const HistoryServices& services, const ExchangePtr& exchang
 }
 
 EpochQuery parse_epoch_query(Parameters& parameters) {
-  EpochQuery query{.limit = get_limit(parameters), .name = parameters["name"]};
+  EpochQuery query{.limit = get_limit(parameters), .name = parameters["name"], .prefix = parameters["prefix"]};
   query.deadline =
       net::Clock::now() + std::chrono::milliseconds(find_integer(parameters, "wait_ms", 0, 60'000).value_or(0));
   for (const absl::string_view text : absl::StrSplit(parameters["kind"], ',', absl::SkipEmpty())) {

@@ -21,7 +21,8 @@ std::vector<Route> make_routes(Components& parts) {
   const QueryServices queries{parts.replica, parts.workers, parts.metrics, parts.faults, parts.relays};
   const HistoryServices history{parts.replica, parts.history, parts.pool_history, parts.epoch_waiters};
   const FaultServices faults{parts.config, parts.replica, parts.history, parts.faults};
-  const BarrierServices barriers{parts.replica, parts.relays, parts.controller, parts.daemon_processes};
+  const BarrierServices barriers{parts.replica, parts.relays, parts.controller, parts.daemon_processes,
+                                 parts.grant_history};
   const UsageServices usage{parts.replica, parts.controller, parts.background};
   const PlanServices plans{parts.replica, parts.planner};
   const InstanceServices instances{parts.replica, parts.instances};
@@ -42,7 +43,7 @@ std::vector<Route> make_routes(Components& parts) {
       {"GET /v1/epochs",
        kToken,
        bind_front(handle_list_epochs, history),
-       {"since", "cursor", "limit", "changes", "previous_items", "wait_ms", "kind", "name", "pool_names"}},
+       {"since", "cursor", "limit", "changes", "previous_items", "wait_ms", "kind", "name", "prefix", "pool_names"}},
       {"GET /v1/epochs/{epoch}", kToken, bind_front(handle_get_epoch, history)},
       {"GET /v1/faults", kToken, bind_front(handle_list_faults, faults), {"cursor", "limit"}},
       {"GET /v1/faults/{id}", kToken, bind_front(handle_get_fault, faults)},
@@ -57,7 +58,11 @@ std::vector<Route> make_routes(Components& parts) {
       {"GET /v1/usage", kPlacement, bind_front(handle_get_usage, usage)},
       {"GET /v1/balance", kPlacement, bind_front(handle_plan_balance, plans), {"step_percent"}},
       {"GET /v1/reweight", kPlacement, bind_front(handle_plan_reweight, plans), {"daemons", "weight", "step_percent"}},
-      {"GET /v1/barrier", kPlacement, bind_front(handle_barrier, barriers), {"epoch", "timeout_ms"}},
+      {"GET /v1/barrier",
+       kPlacement,
+       bind_front(handle_barrier, barriers),
+       {"epoch", "timeout_ms", "pool", "client"},
+       {"pool", "client"}},
 
       {"GET /v1/status", kStatus, bind_front(handle_get_status, status)},
       {"GET /v1/health", kStatus, bind_front(handle_get_health, status)},

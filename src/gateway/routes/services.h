@@ -2,6 +2,7 @@
 
 #include "config/config.h"
 #include "gateway/barrier/daemon_processes.h"
+#include "gateway/barrier/grant_history.h"
 #include "gateway/commands/offered_module.h"
 #include "gateway/commands/planner.h"
 #include "gateway/commands/submitter.h"
@@ -75,6 +76,7 @@ struct BarrierServices {
   RelayQueries& relays;
   ControllerQueries& controller;
   DaemonProcesses& daemon_processes;
+  GrantHistory& grant_history;
 };
 
 struct UsageServices {

@@ -73,6 +73,14 @@ Status fail_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   return {};
 }
 
+Status confirm_daemon_stopped(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
+  if (daemon.up) RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon.id, " is up, so it may be running"));
+  set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::MarkedDown);
+  daemon.stopped_boot_epoch = daemon.up_from_epoch;
+  return {};
+}
+
 Status mark_failed_daemon_out(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
   RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
   if (daemon.up || !daemon.is_in) {
@@ -173,6 +181,16 @@ constexpr CommandType kLivenessTypes[] = {
                 "failures less than 10 minutes apart in `recent_down_count`",
      .fields = kFailFields,
      .apply_command = update_within_ratio<fail_daemon, check_up_ratio>},
+    {.name = "daemon.confirm_stopped",
+     .role = Role::kOperator,
+     .summary = "Declare that the process of a daemon's boot is powered off, so that barriers stop waiting for it",
+     .details = "Its data is not lost, so PGs still wait for it. A daemon that is up needs `force`, and is marked down",
+     .consequence = "lets a fenced instance write if that process still runs, cut off with most other daemons",
+     .fields = kBootIdentityFields,
+     .example = R"({"id": 7, "up_from_epoch": 120})",
+     .apply_command = update_daemon<confirm_daemon_stopped>,
+     .is_priority = true,
+     .may_stop_daemon = true},
     {.name = "daemon.auto_out",
      .role = Role::kController,
      .summary = "Mark a down daemon out",

@@ -63,6 +63,18 @@ def test_filters_select_kinds_and_whole_words(ctl):
     assert [json.loads(line)["changes"][0]["operation"] for line in lines] == ["put", "delete"]
 
 
+def test_prefix_selects_names_by_their_first_characters(ctl):
+    expected = [("put", "client", "vm-1"), ("put", "client", "vm-10"), ("delete", "client", "vm-1")]
+    expected.append(expected[1])  # The deletion of its pool ends its grant.
+    assert list_changes(ctl, "since=1&kind=client&prefix=vm-") == expected
+    assert list_changes(ctl, "since=1&prefix=vm-10") == expected[1::2]
+    assert list_changes(ctl, "since=1&kind=client&prefix=vm&name=vm-1") == expected[::2]
+    assert list_changes(ctl, "since=1&prefix=m-1") == []
+    assert list_changes(ctl, "since=1&prefix=ima") == [("put", "pool", "images"), ("put", "pool", "volumes")]
+    lines = ctl.run_command("-o json watch --since 1 --kind client --prefix vm- --count 2").stdout.splitlines()
+    assert [json.loads(line)["changes"][0]["name"] for line in lines] == ["vm-1", "vm-10"]
+
+
 def test_long_poll_continues_past_other_changes(ctl):
     query = f"since={ctl.get_json('status')['epoch'] + 1}&kind=flag&wait_ms=60000"
     with concurrent.futures.ThreadPoolExecutor(1) as executor:

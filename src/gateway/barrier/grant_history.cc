@@ -1,0 +1,156 @@
+#include "gateway/barrier/grant_history.h"
+
+#include "map/keys.h"
+#include "map/record_codec.h"
+#include "protocol/past_epoch.h"
+
+namespace clustermap::gateway {
+namespace {
+
+constexpr uint64_t kMaxPageEpochCount = 250;
+constexpr uint64_t kMaxReadEpochCount = 100'000;
+// Stands for the grants of a record that does not decode.
+constexpr PoolId kAnyPool = UINT32_MAX;
+
+std::vector<PoolId> list_granted_pools(std::optional<std::string_view> value) {
+  std::vector<PoolId> ids;
+  if (!value) return ids;
+  const auto* client = map::decode_record<fb::Client>(*value);
+  if (client == nullptr) return {kAnyPool};
+  if (client->grants() == nullptr) return ids;
+  for (const fb::Grant* grant : *client->grants()) ids.emplace_back(grant->pool_id());
+  return ids;
+}
+
+}  // namespace
+
+struct GrantHistory::Scan {
+  EpochNumber first_epoch;
+  uint64_t page_epoch_count = kMaxPageEpochCount;
+};
+
+void GrantHistory::handle_snapshot(const EpochState& state) {
+  records_ = state.records;
+  first_known_epoch_ = state.epoch;
+  first_readable_epoch_ = 1;
+  last_epochs_.clear();
+  scan_.reset();
+}
+
+void GrantHistory::handle_delta(const EpochState& state, const pb::EpochDelta& delta) {
+  for (const pb::Write& write : delta.writes()) {
+    if (write.key().starts_with(map::kClientPrefix))
+      record_write(write, records_.find_record(write.key()), state.epoch);
+  }
+  records_ = state.records;
+  discard_oldest_grants();
+}
+
+void GrantHistory::record_write(const pb::Write& write, Value previous_value, EpochNumber epoch) {
+  const std::vector<PoolId> previous_ids = list_granted_pools(previous_value);
+  if (previous_ids.empty()) return;
+  const std::vector<PoolId> ids = list_granted_pools(get_written_value(write));
+  for (const PoolId id : previous_ids) {
+    if (std::ranges::binary_search(ids, id)) continue;
+    EpochNumber& last_epoch = last_epochs_[{write.key(), id}];
+    last_epoch = std::max<EpochNumber>(last_epoch, epoch - 1);
+  }
+}
+
+void GrantHistory::discard_oldest_grants() {
+  if (last_epochs_.size() <= max_grant_count_) return;
+  std::vector<EpochNumber> epochs;
+  epochs.reserve(last_epochs_.size());
+  for (const auto& [grant, last_epoch] : last_epochs_) epochs.push_back(last_epoch);
+  const auto median = epochs.begin() + std::ssize(epochs) / 2;
+  std::ranges::nth_element(epochs, median);
+  absl::erase_if(last_epochs_, [&median](const auto& entry) { return entry.second <= *median; });
+  first_readable_epoch_ = first_known_epoch_ = *median + 1;
+  scan_.reset();
+}
+
+std::optional<std::set<PoolId>> GrantHistory::find_granted_pools(std::span<const std::string> client_names,
+                                                                 EpochNumber first_epoch) const {
+  if (first_epoch < first_known_epoch_) return std::nullopt;
+  std::set<PoolId> ids;
+  for (const std::string& name : client_names) {
+    const std::string key = map::make_client_key(name);
+    const Value value = records_.find_record(key);
+    bool is_known_client = value.has_value();
+    for (const PoolId id : list_granted_pools(value)) ids.insert(id);
+    for (auto entry = last_epochs_.lower_bound({key, 0}); entry != last_epochs_.end() && entry->first.first == key;
+         ++entry) {
+      if (entry->second >= first_epoch) ids.insert(entry->first.second);
+      is_known_client = true;
+    }
+    if (!is_known_client) return std::nullopt;
+  }
+  return ids.contains(kAnyPool) ? std::nullopt : std::optional(std::move(ids));
+}
+
+void GrantHistory::extend_to_epoch(EpochNumber first_epoch) {
+  if (scan_ || first_epoch < first_readable_epoch_ || first_epoch + kMaxReadEpochCount < first_known_epoch_) return;
+  scan_ = std::make_shared<Scan>(Scan{first_epoch});
+  read_next_page(std::shared_ptr(scan_));
+}
+
+void GrantHistory::read_next_page(const std::shared_ptr<Scan>& scan) {
+  if (scan != scan_) return;
+  if (first_known_epoch_ <= scan->first_epoch) return scan_.reset();
+  scan->page_epoch_count = std::min<uint64_t>(scan->page_epoch_count, first_known_epoch_ - scan->first_epoch);
+  request_page(scan, /*rewinds=*/true, [this, scan](pb::HistoryPage rewind_page) {
+    request_page(scan, /*rewinds=*/false, [this, scan, rewind_page = std::move(rewind_page)](const auto& delta_page) {
+      if (!record_page(rewind_page, delta_page)) {
+        first_readable_epoch_ = first_known_epoch_;
+        return scan_.reset();
+      }
+      first_known_epoch_ = first_known_epoch_ - scan->page_epoch_count;
+      scan->page_epoch_count = std::min(2 * scan->page_epoch_count, kMaxPageEpochCount);
+      discard_oldest_grants();
+      read_next_page(scan);
+    });
+  });
+}
+
+// A reply that its size limit has truncated lacks the newest epochs, so the page starts again with half as many.
+void GrantHistory::request_page(const std::shared_ptr<Scan>& scan, bool rewinds,
+                                std::function<void(pb::HistoryPage)> on_page) {
+  pb::ReplicaRequest request;
+  *request.mutable_get_epochs() = make_history_query(first_known_epoch_ - scan->page_epoch_count + 1,
+                                                     scan->page_epoch_count, to_mask(Section::kAccess));
+  request.mutable_get_epochs()->set_rewinds(rewinds);
+  send_request_(std::move(request), [this, scan, rewinds, on_page = std::move(on_page)](pb::ReplicaEvent& reply) {
+    if (scan != scan_) return;
+    const pb::HistoryPage& page = reply.epochs();
+    const uint64_t epoch_count = rewinds ? page.rewound_count() : page.deltas_size();
+    if (page.oldest_epoch() > 0)
+      first_readable_epoch_ = std::max<EpochNumber>(first_readable_epoch_, page.oldest_epoch() - 1);
+    if (epoch_count == 0 || scan->first_epoch < first_readable_epoch_) return scan_.reset();
+    if (epoch_count == scan->page_epoch_count) return on_page(std::move(*reply.mutable_epochs()));
+    scan->page_epoch_count /= 2;
+    read_next_page(scan);
+  });
+}
+
+bool GrantHistory::record_page(const pb::HistoryPage& rewind_page, const pb::HistoryPage& delta_page) {
+  std::map<std::string, std::optional<std::string>> values;
+  for (const std::string& section : rewind_page.previous_records()) {
+    pb::WriteSet write_set;
+    if (!write_set.ParseFromString(section)) return false;
+    for (const pb::Write& write : write_set.writes()) {
+      if (write.key().starts_with(map::kClientPrefix)) values.try_emplace(write.key(), get_written_value(write));
+    }
+  }
+  for (const pb::EpochDelta& delta : delta_page.deltas()) {
+    for (const pb::Write& write : delta.writes()) {
+      if (!write.key().starts_with(map::kClientPrefix)) continue;
+      const auto value = values.find(write.key());
+      if (value == values.end()) return false;
+      record_write(write, value->second, delta.epoch());
+      value->second = get_written_value(write);
+    }
+  }
+  return true;
+}
+
+}  // namespace clustermap::gateway
