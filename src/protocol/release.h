@@ -20,6 +20,7 @@ enum Capability : uint64_t {
   kChecksAdminTokens = 1 << 2,  // Its workers obey Command.requires_admin_token.
   kDefersHistory = 1 << 3,
   kReadsCommandTraits = 1 << 4,
+  kReportsHealth = 1 << 5,  // It sends and reads pb::MemberHealth.
 };
 
 // A member refuses a peer that lacks one of these, so no other code tests them.

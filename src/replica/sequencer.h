@@ -9,9 +9,10 @@
 
 namespace clustermap::replica {
 
+// Whether the command changes the Paxos configuration.
 inline bool is_membership_command(const pb::Command& command) {
   return command.kind() == pb::Command::ADD_MEMBER || command.kind() == pb::Command::REMOVE_MEMBER ||
-         command.kind() == pb::Command::UPDATE_MEMBER;
+         (command.kind() == pb::Command::UPDATE_MEMBER && !command.member_address().empty());
 }
 
 // One Commands entry.

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/check.h"
+#include "base/leader_priority.h"
 #include "map/copies.h"
 #include "map/keys.h"
 #include "map/revocation_record.h"
@@ -160,12 +161,21 @@ void replace_members(Plan& plan, RecordSet& revocations, const Evidence& evidenc
   visit_records<fb::Member>(plan.records, map::kMemberPrefix, add_former_member);
   for (const Input& input : evidence.inputs)
     visit_records<fb::Member>(input.chosen.records, map::kMemberPrefix, add_former_member);
+  std::map<MemberId, fb::MemberT> source_members;
+  visit_records<fb::Member>(plan.records, map::kMemberPrefix, [&](std::string_view, const fb::Member& member) {
+    source_members[member.id()] = map::unpack_record(member);
+  });
   delete_records(plan.records, map::kMemberPrefix);
+  delete_records(plan.records, kLeaderPriorityPrefix);
   for (const auto& [id, address] : plan.member_addresses) {
     fb::MemberT member;
     member.version = plan.counters.command_index;
     member.id = id;
     member.address = address;
+    member.site = source_members[id].site;
+    member.leader_priority = source_members[id].leader_priority;
+    if (member.leader_priority != kDefaultLeaderPriority)
+      plan.records.put_record(make_leader_priority_key(id), std::to_string(member.leader_priority));
     plan.records.put_record(map::make_member_key(id), map::encode_record(member));
     plan.records.delete_record(make_revocation_key(make_member_name(id)));
     revocations.delete_record(make_revocation_key(make_member_name(id)));

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/generation.h"
+#include "base/leader_priority.h"
 #include "compat/checkpoint_start.h"
 #include "map/access.h"
 #include "map/keys.h"
@@ -94,6 +95,35 @@ Outcome write_member(const SpeculativeRecords& records, const pb::Invocation& in
   return result;
 }
 
+// Merges the command's fields into the stored record, so that concurrent updates of different fields both take effect.
+Outcome update_member(const SpeculativeRecords& records, const pb::Invocation& invocation) {
+  const pb::Command& command = invocation.command();
+  const std::string key = map::make_member_key(command.member_id());
+  const std::string_view stored_value = records.find_record(key).value_or("");
+  const auto* record = map::decode_record<fb::Member>(stored_value);
+  if (record == nullptr && command.member_address().empty()) {
+    return make_error_result(Outcome::CONFLICT,
+                             {ErrorCode::kNotFound, fmt::format("member {} does not exist", command.member_id())});
+  }
+  fb::MemberT member = record != nullptr ? map::unpack_record(*record) : fb::MemberT();
+  member.id = command.member_id();
+  if (!command.member_address().empty()) member.address = command.member_address();
+  if (command.has_member_site()) member.site = command.member_site();
+  if (command.has_leader_priority()) member.leader_priority = command.leader_priority();
+  Outcome result;
+  if (map::encode_record(member) == stored_value) return result;
+  member.version = invocation.command_index();
+  pb::WriteSet write_set;
+  add_write(*write_set.mutable_writes(), key, map::encode_record(member));
+  const bool is_default = member.leader_priority == kDefaultLeaderPriority;
+  add_write(*write_set.mutable_writes(), make_leader_priority_key(member.id),
+            is_default ? std::nullopt : std::optional(std::to_string(member.leader_priority)));
+  WriteLayer writes;
+  for (const pb::Write& write : write_set.writes()) writes.add_write(write);
+  writes.take_changes(records, *result.mutable_writes());
+  return result;
+}
+
 // The module checks the token of a map command, and this that of a cluster operation.
 bool has_admin_token(const SpeculativeRecords& records, const pb::Invocation& invocation) {
   const pb::Command& command = invocation.command();
@@ -146,8 +176,11 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
       case pb::Command::SET_BUDGET:
         return set_budget(records, invocation.command());
       case pb::Command::ADD_MEMBER:
-      case pb::Command::UPDATE_MEMBER:
         return write_member(records, invocation);
+      case pb::Command::UPDATE_MEMBER:
+        // A member of release 0.5 must compute the same result, and knows only `body`.
+        return records.find_record(kGenerationKeys[0]) ? update_member(records, invocation)
+                                                       : write_member(records, invocation);
       case pb::Command::BOOTSTRAP:
       case pb::Command::REMOVE_MEMBER:
       case pb::Command::REPAIR:

@@ -8,6 +8,7 @@
 #include "gateway/responses.h"
 #include "map/backup_time.h"
 #include "map/keys.h"
+#include "map/record_codec.h"
 #include "net/certificate_expiry.h"
 #include "protocol/map_budget.h"
 #include "protocol/quarantine.h"
@@ -95,6 +96,26 @@ void check_backup_age(const RecordSet& records, int64_t now_ms, std::vector<Warn
   warnings.push_back(
       make_warning("backup_overdue", fmt::format("no backup was recorded for {} hours", age.count()),
                    "run `clustermapctl backup save FILE`, and enable or repair clustermap-backup.timer"));
+}
+
+void check_member_sites(const RecordSet& records, std::vector<Warning>& warnings) {
+  size_t member_count = 0;
+  std::map<std::string_view, size_t> counts_by_site;
+  records.scan_records(map::kMemberPrefix, {}, [&](std::string_view, std::string_view value) {
+    ++member_count;
+    const auto* member = map::decode_record<fb::Member>(value);
+    if (member != nullptr && !map::to_view(member->site()).empty()) ++counts_by_site[map::to_view(member->site())];
+    return true;
+  });
+  for (const auto& [site, count] : counts_by_site) {
+    if (2 * count < member_count) continue;
+    warnings.push_back(make_warning(
+        "site_holds_majority",
+        fmt::format("site '{}' has {} of the {} members, so its loss would leave no majority", site, count,
+                    member_count),
+        "spread the members over three sites, such as 2+2+1; with only one site, run `clustermapctl member update ID "
+        "--no-site`"));
+  }
 }
 
 void check_certificates(SSL_CTX* context, std::vector<Warning>& warnings) {
@@ -289,6 +310,7 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   relays_.append_warnings(warnings);
   append_silent_roles(warnings);
   check_backup_age(replica_.get_state().records, replica_.get_cluster_time_ms(), warnings);
+  check_member_sites(replica_.get_state().records, warnings);
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
   if (net::Clock::now() - controller_warnings_time_ < kRoleWarningLifetime) {
     warnings.insert(warnings.end(), controller_warnings_.warnings().begin(), controller_warnings_.warnings().end());

@@ -1,6 +1,8 @@
 // Operations on the map service itself. They do not run the active module, so they work when it is defective.
 #include <fmt/format.h>
 
+#include "base/generation.h"
+#include "base/leader_priority.h"
 #include "gateway/commands/relay_release_check.h"
 #include "gateway/routes/operations.h"
 #include "map/keys.h"
@@ -35,16 +37,39 @@ std::string encode_member_write(MemberId id, std::optional<std::string> value) {
   return write_set.SerializeAsString();
 }
 
-pb::Command make_address_operation(pb::Command::Kind kind, std::string_view type, MemberId id, Json& fields) {
+std::string get_member_address(Json& fields) {
   if (!fields["address"].is_string()) throw_invalid_field("address", "must be a string of the form HOST:PORT");
   const auto endpoint = net::parse_member_endpoint(fields["address"].get<std::string>());
   if (!endpoint) throw_invalid_field("address", "is invalid: " + endpoint.error().message);
+  return net::format_endpoint(*endpoint);
+}
+
+void set_member_address(pb::Command& command, const std::string& address) {
   fb::MemberT member;
-  member.id = id;
-  member.address = net::format_endpoint(*endpoint);
-  auto command = make_operation(kind, {{"type", type}, {"id", id}, {"address", member.address}}, id);
-  command.set_member_address(member.address);
-  command.set_body(encode_member_write(id, map::encode_record(member)));
+  member.id = command.member_id();
+  member.address = address;
+  command.set_member_address(address);
+  command.set_body(encode_member_write(member.id, map::encode_record(member)));
+}
+
+pb::Command make_member_update(MemberId id, Json fields) {
+  if (fields.empty()) throw_invalid_field("address", "or site or leader_priority is required");
+  Json description{{"type", "member.update"}, {"id", id}};
+  if (fields.contains("address")) description["address"] = get_member_address(fields);
+  if (fields.contains("site")) {
+    const Json& site = description["site"] = fields["site"];
+    if (!site.is_string() || !(site.get<std::string>().empty() || map::is_valid_name(site.get<std::string>())))
+      throw_invalid_field("site", "must be a valid name, or empty for no site");
+  }
+  if (fields.contains("leader_priority")) {
+    const Json& priority = description["leader_priority"] = fields["leader_priority"];
+    if (!priority.is_number_unsigned() || priority.get<uint64_t>() > kMaxLeaderPriority)
+      throw_invalid_field("leader_priority", fmt::format("must be an integer from 0 to {}", kMaxLeaderPriority));
+  }
+  auto command = make_operation(pb::Command::UPDATE_MEMBER, description, id);
+  if (fields.contains("address")) set_member_address(command, description["address"]);
+  if (fields.contains("site")) command.set_member_site(fields["site"].get<std::string>());
+  if (fields.contains("leader_priority")) command.set_leader_priority(fields["leader_priority"]);
   return command;
 }
 
@@ -151,21 +176,31 @@ void handle_finalize_upgrade(const OperationServices& services, const ExchangePt
 
 void handle_add_member(const OperationServices& services, const ExchangePtr& exchange) {
   Json fields = parse_fields(exchange->body, {"id", "address"});
-  submit_command(services, exchange,
-                 make_address_operation(pb::Command::ADD_MEMBER, "member.add", get_member_id(fields, "id"), fields));
+  const MemberId id = get_member_id(fields, "id");
+  const std::string address = get_member_address(fields);
+  auto command =
+      make_operation(pb::Command::ADD_MEMBER, {{"type", "member.add"}, {"id", id}, {"address", address}}, id);
+  set_member_address(command, address);
+  submit_command(services, exchange, std::move(command));
 }
 
 void handle_update_member(const OperationServices& services, const ExchangePtr& exchange) {
-  Json fields = parse_fields(exchange->body, {"address"});
+  Json fields = parse_fields(exchange->body, {"address", "site", "leader_priority"});
   const MemberId id = parse_integer("id", exchange->path_argument, 1, kMaxMemberId);
-  auto command = make_address_operation(pb::Command::UPDATE_MEMBER, "member.update", id, fields);
-  // Writing the stored value makes no epoch.
-  const auto value = services.replica.get_state().records.find_record(map::make_member_key(id));
+  auto command = make_member_update(id, std::move(fields));
+  const RecordReader& records = services.replica.get_state().records;
+  const auto value = records.find_record(map::make_member_key(id));
+  // Before the finalization, `body` is written as it is. Writing the stored value makes no epoch.
   if (const auto* member = map::decode_record<fb::Member>(value.value_or(""));
       member != nullptr && map::to_view(member->address()) == command.member_address()) {
     command.set_body(encode_member_write(id, std::string(*value)));
   }
-  submit_command(services, exchange, std::move(command));
+  Status status;
+  if ((command.has_member_site() || command.has_leader_priority()) && !has_generation(records)) {
+    status = Error{ErrorCode::kFailedPrecondition,
+                   "site and leader_priority need a finalized upgrade; run `clustermapctl upgrade finalize`"};
+  }
+  submit_if_permitted(services, exchange, command, status);
 }
 
 void handle_remove_member(const OperationServices& services, const ExchangePtr& exchange) {
@@ -176,7 +211,10 @@ void handle_remove_member(const OperationServices& services, const ExchangePtr& 
   auto command = make_operation(pb::Command::REMOVE_MEMBER, description, id);
   command.set_is_forced(force);
   // Concatenated encodings parse as one WriteSet.
-  command.set_body(encode_member_write(id, std::nullopt) + encode_revocation_write(make_member_name(id), "removed"));
+  pb::WriteSet priority_deletion;
+  add_write(*priority_deletion.mutable_writes(), make_leader_priority_key(id), std::nullopt);
+  command.set_body(encode_member_write(id, std::nullopt) + priority_deletion.SerializeAsString() +
+                   encode_revocation_write(make_member_name(id), "removed"));
   submit_command(services, exchange, std::move(command));
 }
 
