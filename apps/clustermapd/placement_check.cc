@@ -42,6 +42,8 @@ void sample_pools(const std::vector<const fb::Pool*>& pools, std::vector<Sampled
 bool changes_daemon_placement(std::string_view key, const RecordReader& previous, const RecordReader& records) {
   const auto* previous_daemon = map::find_decoded<fb::Daemon>(previous, key);
   const auto* daemon = map::find_decoded<fb::Daemon>(records, key);
+  // Both are null if a group of commands has created and removed the daemon.
+  if (previous_daemon == daemon) return false;
   return !map::has_same_position(previous_daemon, daemon) || previous_daemon->up() != daemon->up();
 }
 
@@ -50,9 +52,13 @@ PoolId parse_pool_id(std::string_view key) { return map::parse_key_number(key.su
 
 }  // namespace
 
-std::chrono::nanoseconds PlacementTimeLimiter::start_interval() {
+bool PlacementTimeLimiter::refill_balance() {
   const auto now = std::chrono::steady_clock::now();
   balance_ = std::min(kPlacementBurst, balance_ + (now - std::exchange(refill_time_, now)) / kPlacementTimeDivisor);
+  return balance_.count() > 0;
+}
+
+std::chrono::nanoseconds PlacementTimeLimiter::start_interval() {
   return cpu_deadline_ = get_thread_cpu_time() + balance_;
 }
 

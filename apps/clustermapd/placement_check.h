@@ -21,6 +21,8 @@ inline constexpr size_t kPlacementBudget = 1'000'000;
 // usual, no fuel counts it, and every later command waits for it.
 class PlacementTimeLimiter {
  public:
+  // Returns false if no placement may start now.
+  bool refill_balance();
   // Returns the thread's CPU time from which no further placement may start.
   std::chrono::nanoseconds start_interval();
   void finish_interval();

@@ -18,11 +18,14 @@ constexpr std::chrono::seconds kCpuLimit{10};
 bool try_check_records(std::span<const Record> records) {
   const auto check_records = [records] {
     Writes writes;
+    const Writes* const commands[] = {&writes};
     for (const auto& [key, value] : records) {
       add_write(writes, key, value);
-      if (writes.size() == kMaxWriteCount) get_write_check().check_records(std::exchange(writes, {}));
+      if (writes.size() < kMaxWriteCount) continue;
+      get_write_check().check_records(commands);
+      writes.Clear();
     }
-    get_write_check().check_records(writes);
+    get_write_check().check_records(commands);
   };
   return canary::try_run_child(check_records, kCpuLimit);
 }

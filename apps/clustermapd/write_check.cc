@@ -1,5 +1,7 @@
 #include "write_check.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <limits>
 #include <tuple>
@@ -144,15 +146,15 @@ void check_subscriber(const RecordSet& records, const pb::EpochDelta& delta) {
   check_placements(client::advance_map({}, std::make_shared<feed::VerifiedEpoch>(state)));
 }
 
-// On a map of only the records that `writes` put.
-void check_isolated_records(const Writes& writes) {
+// On a map of only the records of `writes`, which have values.
+void check_isolated_records(std::span<const pb::Write* const> writes) {
+  if (writes.empty()) return;
   EpochState state{.epoch = 1, .sections = kAllSections};
   pb::EpochDelta delta;
   delta.set_epoch(state.epoch);
-  for (const pb::Write& write : writes) {
-    if (!write.has_value()) continue;
-    state.records.put_record(write.key(), write.value());
-    if (contains_key(kPublishedSections, write.key())) *delta.add_writes() = write;
+  for (const pb::Write* write : writes) {
+    state.records.put_record(write->key(), write->value());
+    if (contains_key(kPublishedSections, write->key())) *delta.add_writes() = *write;
   }
   check_delta_encoders(delta);
   for (SnapshotEncoder encoder(state, kAllSections); !encoder.is_done();) encoder.encode_next_chunk();
@@ -163,6 +165,34 @@ void check_isolated_records(const Writes& writes) {
   check_relay_directory(state);
   add_placeholders(state.records, *delta.mutable_writes());
   check_subscriber(state.records, delta);
+}
+
+// Divides the values that `commands` put into few sets, each in key order and with one value of each key. Of a system
+// record, which only the encoders read, it keeps the last value.
+std::vector<std::vector<const pb::Write*>> list_isolated_sets(sandbox::CommandWrites commands) {
+  std::vector<std::vector<const pb::Write*>> shared_sets;
+  std::vector<std::vector<const pb::Write*>> sets;
+  absl::flat_hash_map<std::string_view, size_t> value_counts;
+  const auto puts_pool = [](const pb::Write& write) {
+    return write.has_value() && write.key().starts_with(map::kPoolPrefix);
+  };
+  for (size_t index = commands.size(); index-- > 0;) {
+    // A pool is placed on the daemons of its set, and only the first pools of a set are.
+    const bool has_own_set = std::ranges::any_of(*commands[index], puts_pool);
+    if (has_own_set) sets.emplace_back();
+    for (const pb::Write& write : *commands[index]) {
+      if (!write.has_value()) continue;
+      if (has_own_set) {
+        sets.back().push_back(&write);
+      } else if (const size_t count = value_counts[write.key()]++;
+                 count == 0 || contains_key(kPublishedSections, write.key())) {
+        if (count == shared_sets.size()) shared_sets.emplace_back();
+        shared_sets[count].push_back(&write);
+      }
+    }
+  }
+  for (auto& set : shared_sets) std::ranges::sort(sets.emplace_back(std::move(set)), {}, &pb::Write::key);
+  return sets;
 }
 
 // Has the published keys of `writes`, with their values in `records`.
@@ -179,23 +209,29 @@ pb::EpochDelta make_delta(const Writes& writes, const RecordReader& records) {
 
 class NativeWriteCheck final : public sandbox::WriteCheck {
  public:
-  void check_records(const Writes& writes) override { check_isolated_records(writes); }
+  void check_records(sandbox::CommandWrites commands) override {
+    for (const auto& set : list_isolated_sets(commands)) check_isolated_records(set);
+  }
 
   void index_map(const RecordReader& records) override {
     index_checker_ = std::make_unique<canary::IndexChecker>(records);
   }
 
-  void check_change(const Writes& writes, const RecordReader& previous, const RecordReader& records) override {
+  void check_change(sandbox::CommandWrites commands, const Writes& writes, const RecordReader& previous,
+                    const RecordReader& records) override {
     const pb::EpochDelta delta = make_delta(writes, records);
     // check_records() has encoded a delta without deletions.
     if (!std::ranges::all_of(delta.writes(), &pb::Write::has_value)) check_delta_encoders(delta);
     index_checker_->check_delta(delta, previous, records);
     check_responses(records, delta.writes());
     check_admissions(records, delta.writes());
-    const std::vector<SampledPg> pgs = sample_pgs(writes, previous, records);
-    if (pgs.empty()) return;
-    place_pgs(pgs, records, index_checker_->get_indexes(), kPlacementBudget, placement_limiter_.start_interval());
-    placement_limiter_.finish_interval();
+    for (const Writes* command_writes : commands) {
+      if (!placement_limiter_.refill_balance()) return;
+      const std::vector<SampledPg> pgs = sample_pgs(*command_writes, previous, records);
+      if (pgs.empty()) continue;
+      place_pgs(pgs, records, index_checker_->get_indexes(), kPlacementBudget, placement_limiter_.start_interval());
+      placement_limiter_.finish_interval();
+    }
   }
 
   void check_baseline(const Writes& writes, const RecordReader& previous, const RecordReader& records) override {
@@ -203,7 +239,8 @@ class NativeWriteCheck final : public sandbox::WriteCheck {
     for (const pb::Write& write : writes) {
       if (const auto value = previous.find_record(write.key())) add_write(replaced_records, write.key(), value);
     }
-    check_isolated_records(replaced_records);
+    const Writes* const commands[] = {&replaced_records};
+    check_records(commands);
     const pb::EpochDelta delta = make_delta(replaced_records, previous);
     check_responses(previous, delta.writes());
     check_admissions(previous, delta.writes());

@@ -38,10 +38,12 @@ constexpr int kExecutorCalls[] = {SCMP_SYS(read),
                                   SCMP_SYS(ppoll),
                                   SCMP_SYS(lseek),
                                   SCMP_SYS(getrandom),
-                                  SCMP_SYS(setitimer)};
-constexpr int kAdditionalZygoteCalls[] = {SCMP_SYS(clone),       SCMP_SYS(set_robust_list), SCMP_SYS(kill),
-                                          SCMP_SYS(wait4),       SCMP_SYS(prctl),           SCMP_SYS(getppid),
-                                          SCMP_SYS(close_range), SCMP_SYS(seccomp)};
+                                  SCMP_SYS(sched_yield)};
+constexpr int kAdditionalZygoteCalls[] = {SCMP_SYS(clone), SCMP_SYS(set_robust_list), SCMP_SYS(kill), SCMP_SYS(wait4),
+                                          SCMP_SYS(prctl), SCMP_SYS(getppid), SCMP_SYS(close_range), SCMP_SYS(seccomp),
+                                          // For the threads of an executor and their CPU timers.
+                                          SCMP_SYS(rseq), SCMP_SYS(sched_getaffinity), SCMP_SYS(timer_create),
+                                          SCMP_SYS(timer_settime)};
 
 void check_seccomp_result(int result) {
   if (result < 0) throw std::system_error(-result, std::generic_category(), "cannot install the seccomp filter");
@@ -58,6 +60,9 @@ void install_filter(std::span<const int> additional_calls) {
   }
   const scmp_arg_cmp gets_seals{.arg = 1, .op = SCMP_CMP_EQ, .datum_a = F_GET_SEALS, .datum_b = 0};
   check_seccomp_result(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, SCMP_SYS(fcntl), 1, &gets_seals));
+  // Only after ENOSYS does pthread_create() fall back to clone.
+  check_seccomp_result(seccomp_rule_add(filter.get(), SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(clone3), 0));
+  check_seccomp_result(seccomp_attr_set(filter.get(), SCMP_FLTATR_CTL_TSYNC, 1));
   check_seccomp_result(seccomp_load(filter.get()));
 }
 

@@ -123,7 +123,8 @@ class NativeEngine final : public Engine {
     sigaction(SIGSEGV, &previous_action, nullptr);
   }
 
-  static inline NativeEngine* running_engine = nullptr;
+  // The executor's other thread runs no module.
+  static inline thread_local NativeEngine* running_engine = nullptr;
   static inline struct sigaction previous_action = {};
 
   SharedObject shared_object_;

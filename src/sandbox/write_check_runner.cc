@@ -1,7 +1,9 @@
 #include "sandbox/write_check_runner.h"
 
 #include <sys/mman.h>
-#include <sys/time.h>
+
+#include <csignal>
+#include <ctime>
 
 #include "os/system_call.h"
 #include "sandbox/layered_records.h"
@@ -26,21 +28,24 @@ constexpr auto kSuspensionDuration = 10s;
 constexpr int kIndexingTimeDivisor = 5;
 constexpr auto kIndexingBurst = 1s;
 
-// Raises SIGVTALRM if `run_check` takes over `limit` of CPU time in user mode.
+constexpr std::chrono::nanoseconds kCpuTickInterval = 25ms;
+// Linux's clock of the calling thread's CPU time in user mode. Time in the kernel depends on the machine's memory.
+constexpr clockid_t kThreadUserTimeClock = -3;
+
+thread_local std::atomic<int64_t> remaining_tick_count = INT64_MAX;
+
+// Makes count_cpu_tick() fail if `run_check` takes over `limit`. The first tick may come at once.
 void run_with_cpu_limit(microseconds limit, const auto& run_check) {
-  const auto set_timer = [](int64_t duration_us) {
-    const itimerval timer{
-        .it_value = {.tv_sec = duration_us / std::micro::den, .tv_usec = duration_us % std::micro::den}};
-    check_system_call(setitimer(ITIMER_VIRTUAL, &timer, nullptr), "setitimer");
-  };
-  set_timer(limit.count());
+  remaining_tick_count = limit / kCpuTickInterval + 2;
   run_check();
-  set_timer(0);
+  remaining_tick_count = INT64_MAX;
 }
 
-microseconds compute_cpu_limit(const Writes& writes) {
+microseconds compute_cpu_limit(CommandWrites commands) {
   microseconds limit = kMinCpuLimit;
-  for (const pb::Write& write : writes) limit += kCpuLimitPerWrite + kCpuLimitPerByte * std::ssize(write.value());
+  for (const Writes* writes : commands) {
+    for (const pb::Write& write : *writes) limit += kCpuLimitPerWrite + kCpuLimitPerByte * std::ssize(write.value());
+  }
   return limit;
 }
 
@@ -61,49 +66,86 @@ bool needs_check(const pb::Command& command, const Writes& writes) {
 
 }  // namespace
 
+Writes merge_published_writes(CommandWrites commands) {
+  absl::btree_map<std::string_view, const pb::Write*> last_writes;
+  for (const Writes* writes : commands) {
+    for (const pb::Write& write : *writes) {
+      if (contains_key(kPublishedSections, write.key())) last_writes[write.key()] = &write;
+    }
+  }
+  Writes merged;
+  for (const auto& [key, write] : last_writes) *merged.Add() = *write;
+  return merged;
+}
+
 WriteCheckRunner::WriteCheckRunner(WriteCheck* check) : check_(check) {
   void* const memory = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   check_system_call(memory == MAP_FAILED ? -1 : 0, "mmap");
   shared_state_ = {new (memory) SharedState, [](SharedState* state) { munmap(state, sizeof *state); }};
 }
 
+void WriteCheckRunner::start_cpu_ticks() {
+  sigevent event{.sigev_signo = SIGVTALRM, .sigev_notify = SIGEV_THREAD_ID};
+  event._sigev_un._tid = gettid();
+  timer_t timer{};
+  check_system_call(timer_create(kThreadUserTimeClock, &event, &timer), "timer_create");
+  constexpr timespec kInterval{.tv_nsec = kCpuTickInterval.count()};
+  const itimerspec period{.it_interval = kInterval, .it_value = kInterval};
+  check_system_call(timer_settime(timer, 0, &period, nullptr), "timer_settime");
+}
+
+bool WriteCheckRunner::count_cpu_tick() { return --remaining_tick_count > 0; }
+
 void WriteCheckRunner::check_result(const pb::Invocation& invocation, const Writes& writes,
                                     const SpeculativeRecords& records) {
   if (check_ == nullptr) return;
-  const bool is_checked = needs_check(invocation.command(), writes);
-  if (is_checked) check_records(writes);
-  const auto is_published = [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); };
-  if (std::ranges::none_of(writes, is_published)) return;
-  const Clock::time_point now = Clock::now();
-  if (!is_checked || now < shared_state_->resume_time.load() || (!has_indexes_ && now < next_indexing_time_))
-    return discard_indexes();
-  check_change(invocation.command_index(), writes, records);
+  const Writes* const commands[] = {&writes};
+  const Writes published_writes = merge_published_writes(commands);
+  if (needs_check(invocation.command(), writes)) {
+    check_records(commands);
+    check_change(invocation.command_index(), commands, published_writes, records);
+  } else if (!published_writes.empty()) {
+    discard_indexes();
+  }
+}
+
+void WriteCheckRunner::check_group(CommandWrites commands, const Writes& published_writes,
+                                   const SpeculativeRecords& records) {
+  if (check_ == nullptr) return;
+  check_records(commands);
+  check_change(/*command_index=*/0, commands, published_writes, records);
 }
 
 void WriteCheckRunner::check_records(const Writes& writes) {
-  if (check_ == nullptr || std::ranges::none_of(writes, &pb::Write::has_value)) return;
-  run_with_cpu_limit(compute_cpu_limit(writes), [&] { check_->check_records(writes); });
+  const Writes* const commands[] = {&writes};
+  if (check_ != nullptr) check_records(commands);
 }
 
-void WriteCheckRunner::check_change(uint64_t command_index, const Writes& writes, const SpeculativeRecords& records) {
+void WriteCheckRunner::check_records(CommandWrites commands) {
+  run_with_cpu_limit(compute_cpu_limit(commands), [&] { check_->check_records(commands); });
+}
+
+void WriteCheckRunner::check_change(uint64_t command_index, CommandWrites commands, const Writes& published_writes,
+                                    const SpeculativeRecords& records) {
+  if (published_writes.empty()) return;
+  const Clock::time_point now = Clock::now();
+  if (now < shared_state_->resume_time.load() || (!has_indexes_ && now < next_indexing_time_)) return discard_indexes();
   WriteLayer layer;
-  for (const pb::Write& write : writes) {
-    if (contains_key(kPublishedSections, write.key())) layer.add_write(write);
-  }
+  for (const pb::Write& write : published_writes) layer.add_write(write);
   const LayeredRecords previous(records.get_committed_records(), records.get_speculative_writes());
   const LayeredRecords changed(previous, layer);
-  const microseconds limit = compute_cpu_limit(writes) +
+  const microseconds limit = compute_cpu_limit(commands) +
                              std::min(kMaxCpuLimitForRecords, kCpuLimitPerRecord * records.get_size().record_count);
   // A command is rejected only at its second fault, so the first one needs no baseline.
-  const bool has_failed_before = shared_state_->failed_command_index == command_index;
+  const bool has_failed_before = command_index != 0 && shared_state_->failed_command_index == command_index;
 
   is_checking_previous_map_ = true;
   if (!has_indexes_) run_with_cpu_limit(limit, [&] { index_map(previous); });
-  if (has_failed_before) run_with_cpu_limit(limit, [&] { check_->check_baseline(writes, previous, changed); });
+  if (has_failed_before) run_with_cpu_limit(limit, [&] { check_->check_baseline(*commands[0], previous, changed); });
   is_checking_previous_map_ = false;
 
   checked_command_index_ = command_index;
-  run_with_cpu_limit(limit, [&] { check_->check_change(writes, previous, changed); });
+  run_with_cpu_limit(limit, [&] { check_->check_change(commands, published_writes, previous, changed); });
   checked_command_index_ = 0;
 }
 

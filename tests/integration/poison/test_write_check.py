@@ -6,6 +6,7 @@ import os
 import subprocess
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -66,6 +67,19 @@ def expect_rejection(cluster, credentials, command):
 def test_a_stray_write_in_any_step_rejects_the_whole_command(cluster, credentials, step):
     expect_rejection(cluster, credentials, make_batch(f"inject.{step}.stray_write"))
     assert not {"first", "last"} & {item["instance_id"] for item in list_items(cluster.members[0], "/v1/blocklist")}
+
+
+@pytest.mark.parametrize("bug", ["delta.abort", "gateway.deep_recursion", "snapshot.stray_write"])
+def test_only_the_failing_command_among_concurrent_ones_is_rejected(cluster, credentials, bug):
+    """The workers check such commands in groups, in which others replace the failing value."""
+    attribute = {"type": "attribute.set", "scope": "cluster", "key": "concurrent"}
+    expect_rejection(cluster, credentials, attribute | {"value": f"inject.{bug}"})
+    values = [f"inject.{bug}" if index % 100 == 50 else uuid.uuid4().hex for index in range(300)]
+    with expect_stable_cluster(cluster), ThreadPoolExecutor(64) as executor:
+        answers = executor.map(lambda value: cluster.resolve_command(attribute | {"value": value}).json, values)
+        faults = [(answer["status"], answer.get("error", {}).get("fault")) for answer in answers]
+    assert faults == [("rejected", "sandbox_failure") if "inject" in value else ("applied", None) for value in values]
+    assert read_injected_records(cluster, credentials) == {}
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -3,11 +3,47 @@
 #include "net/child_process.h"
 #include "sandbox/worker.h"
 
+namespace clustermap {
+namespace {
+
+// Fails on the values "crash" and "loop", and on a map in which `t/a` and `t/b` have the same value. It also fails if
+// the records that it gets differ from those that the writes lead to.
+class TestWriteCheck final : public sandbox::WriteCheck {
+ public:
+  void check_records(sandbox::CommandWrites commands) override {
+    for (const Writes* writes : commands) {
+      for (const pb::Write& write : *writes) {
+        if (write.value() == "crash") __builtin_trap();
+        for (volatile bool loops = write.value() == "loop"; loops;) continue;
+      }
+    }
+  }
+
+  void index_map(const RecordReader& records) override { indexed_value_ = records.find_record("t/a"); }
+
+  void check_change(sandbox::CommandWrites, const Writes&, const RecordReader& previous,
+                    const RecordReader& records) override {
+    if (previous.find_record("t/a") != indexed_value_) __builtin_trap();
+    indexed_value_ = records.find_record("t/a");
+    if (indexed_value_ && indexed_value_ == records.find_record("t/b")) __builtin_trap();
+  }
+
+  void check_baseline(const Writes&, const RecordReader&, const RecordReader&) override {}
+
+ private:
+  std::optional<std::string> indexed_value_;
+};
+
+}  // namespace
+}  // namespace clustermap
+
 // WorkerClient starts this program as `worker --module-directory DIRECTORY`.
 int main(int argument_count, char** arguments) {
   using namespace clustermap;
   if (argument_count == 4 && std::string_view(arguments[1]) == "worker") {
-    return sandbox::run_worker(net::ChildProcess::kInheritedDescriptor, arguments[3], sandbox::get_embedded_module());
+    TestWriteCheck check;
+    return sandbox::run_worker(net::ChildProcess::kInheritedDescriptor, arguments[3], sandbox::get_embedded_module(),
+                               &check);
   }
   testing::InitGoogleMock(&argument_count, arguments);
   return RUN_ALL_TESTS();
