@@ -202,7 +202,11 @@ class Benchmark {
   }
 
   fb::ClientT make_client(uint32_t index) {
-    return {.name = fmt::format("vm-{}", index), .public_keys = draw_key(), .grants = {{1, 3}}};
+    fb::ClientT client;
+    client.name = fmt::format("vm-{}", index);
+    client.public_keys = draw_key();
+    client.grants = {{1, 3}};
+    return client;
   }
 
   // One fence in 16 is a range.
