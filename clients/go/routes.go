@@ -157,7 +157,8 @@ func (client *Client) RemoveRevocation(ctx context.Context, subject string, requ
 	return writeJSON[Result](ctx, client, "DELETE", "/v1/revocations/"+escapeSegment(subject), nil, requestID)
 }
 
-// UpdateMember sends POST /v1/members/{id}. Change a member's address. Admin only.
+// UpdateMember sends POST /v1/members/{id}. Change a member's address, site or leader priority. An absent field
+// stays unchanged. Admin only.
 func (client *Client) UpdateMember(ctx context.Context, id int64, body UpdateMemberBody, requestID string) (*Result, error) {
 	return writeJSON[Result](ctx, client, "POST", "/v1/members/"+escapeSegment(id), body, requestID)
 }

@@ -1707,7 +1707,10 @@ func (command MaintenanceExit) MarshalJSON() ([]byte, error) {
 type Member struct {
 	ID int64 `json:"id"`
 	// HOST:PORT for peers.
-	Address string `json:"address"`
+	Address string  `json:"address"`
+	Site    *string `json:"site"`
+	// The highest leads, and 0 only if nobody else can.
+	LeaderPriority int64 `json:"leader_priority"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
 }
@@ -2392,7 +2395,11 @@ type TransferLeaderBody struct {
 
 type UpdateMemberBody struct {
 	// HOST:PORT for peers.
-	Address string `json:"address"`
+	Address *string `json:"address,omitempty"`
+	// An empty string clears it.
+	Site *string `json:"site,omitempty"`
+	// The highest leads, and 0 only if nobody else can.
+	LeaderPriority *int64 `json:"leader_priority,omitempty"`
 }
 
 type Upgrade struct {

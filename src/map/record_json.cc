@@ -156,6 +156,9 @@ constexpr ItemField<fb::Import> kImportFields[] = {
 constexpr ItemField<fb::Member> kMemberFields[] = {
     {{"id", kUnsigned}, write_member<&fb::Member::id>},
     {{"address", kString, "HOST:PORT for peers"}, write_member<&fb::Member::address>},
+    {{"site", kString, {}, kNullable}, write_member<&fb::Member::site>},
+    {{"leader_priority", kUnsigned, "The highest leads, and 0 only if nobody else can"},
+     write_member<&fb::Member::leader_priority>},
 };
 
 constexpr ItemField<fb::Rack> kRackFields[] = {

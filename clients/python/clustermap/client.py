@@ -271,8 +271,19 @@ class Client(Transport):
     def add_member(self, member_id: int, address: str, request_id: str | None = None) -> Result:
         return cast(Result, self.send_write("POST", "/v1/members", {"id": member_id, "address": address}, request_id))
 
-    def update_member(self, member_id: int, address: str, request_id: str | None = None) -> Result:
-        return cast(Result, self.send_write("POST", f"/v1/members/{member_id}", {"address": address}, request_id))
+    def update_member(
+        self,
+        member_id: int,
+        address: str | None = None,
+        request_id: str | None = None,
+        *,
+        site: str | None = None,
+        leader_priority: int | None = None,
+    ) -> Result:
+        """An argument that is None stays unchanged. An empty `site` clears it."""
+        fields = {"address": address, "site": site, "leader_priority": leader_priority}
+        body = {name: value for name, value in fields.items() if value is not None}
+        return cast(Result, self.send_write("POST", f"/v1/members/{member_id}", body, request_id))
 
     def remove_member(self, member_id: int, request_id: str | None = None, *, force: bool = False) -> Result:
         body = {"force": True} if force else None

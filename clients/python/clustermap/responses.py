@@ -117,6 +117,8 @@ class Attribute(TypedDict):
 class Member(TypedDict):
     id: int
     address: str
+    site: str | None
+    leader_priority: int
     version: int
 
 

@@ -321,8 +321,11 @@ _SERVICE = [
         shared.MEMBER_ID, Argument("address", "its peer address", metavar="HOST:PORT"),
     ),
     _define_cluster_operation(
-        "member update", "Change a member's address", "POST /v1/members/{id}",
-        shared.MEMBER_ID, Argument("address", "its new peer address", metavar="HOST:PORT"),
+        "member update", "Change a member's address, site or leader priority", "POST /v1/members/{id}",
+        shared.MEMBER_ID, Argument("address", "its new peer address", nargs="?", metavar="HOST:PORT"),
+        Argument("--site", "the site that it is in", metavar="NAME"),
+        make_empty_value("--no-site", "site", "clear the site"),
+        make_integer("--leader-priority", "the highest leads, and 0 only if nobody else can (initially 1)"),
     ),
     _define_cluster_operation(
         "member remove", "Remove a member", "DELETE /v1/members/{id}", shared.MEMBER_ID,

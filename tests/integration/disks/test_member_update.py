@@ -1,10 +1,13 @@
-"""Changes of a member's address."""
+"""Changes of a member's address, site and leader priority."""
 
+from clustermap import Client
 from clustermap.subscriber import Subscriber
 from harness.cluster import MEMBER_PORT_COUNT, Member
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons
+from harness.restores import restore_cluster
 from harness.subscribers import grant_client
+from harness.upgrades import get_warning_codes
 
 
 def test_members_and_a_subscriber_follow_moves_without_new_configuration_files(create_cluster, tmp_path):
@@ -53,3 +56,55 @@ def test_update_needs_no_finalization(create_cluster):
     assert leader.send_request("POST", "/v1/members/1", {"address": "127.0.0.1:1"}).json["status"] == "applied"
     assert leader.get("/v1/members").json["items"][0]["address"] == "127.0.0.1:1"
     cluster.wait_for_convergence()
+
+
+def list_member_settings(member):
+    return [(item["site"], item["leader_priority"]) for item in member.get("/v1/members").json["items"]]
+
+
+def test_each_update_keeps_the_other_fields_and_a_restore_keeps_all(create_cluster):
+    cluster = create_cluster(member_count=3)
+    first, second, third = cluster.members
+    clustermapctl = Clustermapctl(cluster)
+    assert list_member_settings(first) == [(None, 1)] * 3
+    clustermapctl.run_command("member update 1 --site north --leader-priority 0")
+    clustermapctl.run_command("member update 2 --leader-priority 7")
+    clustermapctl.run_command("member update 2 --site south")
+    clustermapctl.run_command("member update 3 --site west")
+    with Client(cluster.client_config_file, timeout_s=60) as client:
+        epoch = client.update_member(3, site="")["epoch"]
+        assert client.update_member(2, second.address)["epoch"] == epoch
+    expected_settings = [("north", 0), ("south", 7), (None, 1)]
+    assert list_member_settings(third) == expected_settings
+    assert "south" in clustermapctl.run_command("member list").stdout
+
+    cluster.wait_for_convergence()
+    restore_cluster(cluster, kept_members=[first])
+    assert list_member_settings(first) == expected_settings
+
+
+def test_invalid_site_or_priority_changes_nothing(create_cluster):
+    [member] = create_cluster(member_count=1).members
+    for fields, field in [
+        ({}, "address"),
+        ({"site": "a/b"}, "site"),
+        ({"site": None}, "site"),
+        ({"leader_priority": -1}, "leader_priority"),
+        ({"leader_priority": 1001}, "leader_priority"),
+        ({"leader_priority": "2"}, "leader_priority"),
+    ]:
+        error = member.send_request("POST", "/v1/members/1", fields).json["error"]
+        assert (error["code"], error["field"]) == ("invalid_argument", field)
+    assert member.send_request("POST", "/v1/members/9", {"site": "north"}).json["error"]["code"] == "not_found"
+    assert list_member_settings(member) == [(None, 1)]
+
+
+def test_health_warns_while_one_site_holds_a_majority(create_cluster):
+    cluster = create_cluster(member_count=3)
+    clustermapctl = Clustermapctl(cluster)
+    for arguments, is_warning_expected in [
+        ("1 --site north", False), ("2 --site north", True), ("2 --site south", False), ("3 --site south", True),
+        ("3 --no-site", False),
+    ]:
+        clustermapctl.run_command(f"member update {arguments}")
+        assert ("site_holds_majority" in get_warning_codes(cluster.members[0])) == is_warning_expected

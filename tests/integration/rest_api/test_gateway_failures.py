@@ -103,7 +103,8 @@ def test_an_added_member_has_the_log_index_as_its_version(cluster):
     fields = {"id": member.id, "address": f"127.0.0.1:{member.https_port - 1}"}
     member.start()
     answer = cluster.members[0].send_request("POST", "/v1/members", fields).json
-    assert cluster.members[0].get("/v1/members").json["items"][-1] == fields | {"version": answer["log_index"]}
+    defaults = {"site": None, "leader_priority": 1, "version": answer["log_index"]}
+    assert cluster.members[0].get("/v1/members").json["items"][-1] == fields | defaults
 
 
 def test_a_request_that_runs_for_10_seconds_times_out_and_causes_no_fault(create_cluster):

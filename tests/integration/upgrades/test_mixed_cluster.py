@@ -228,3 +228,13 @@ def test_member_of_the_previous_release_does_not_join_after_the_finalization(cre
     replace_program(reinstalled_member, "clustermapd")
     transfer_leadership(reinstalled_member)
     check_equal_results(cluster)
+
+
+def test_site_and_priority_of_a_member_need_the_finalization(create_cluster):
+    member, old_member, _ = start_members(create_cluster, "new old new")
+    member.cluster.wait_for_leader()
+    for fields in ({"site": "north"}, {"leader_priority": 2}):
+        assert member.send_request("POST", "/v1/members/1", fields).json["error"]["code"] == "failed_precondition"
+    replace_program(old_member, "clustermapd")
+    switch_module(member)
+    assert member.send_request("POST", "/v1/members/1", {"site": "north"}).json["status"] == "applied"
