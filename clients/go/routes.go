@@ -130,6 +130,11 @@ func (client *Client) ListRacks(ctx context.Context, query ListRacksQuery) (*Lis
 	return readJSON[ListRacksResponse](ctx, client, "/v1/racks", query)
 }
 
+// ListLocationFences sends GET /v1/location-fences. List the fences of hosts and sites.
+func (client *Client) ListLocationFences(ctx context.Context, query ListLocationFencesQuery) (*ListLocationFencesResponse, error) {
+	return readJSON[ListLocationFencesResponse](ctx, client, "/v1/location-fences", query)
+}
+
 // GetPlacement sends GET /v1/placement. Locate a PG or an object.
 func (client *Client) GetPlacement(ctx context.Context, query GetPlacementQuery) (*Placement, error) {
 	return readJSON[Placement](ctx, client, "/v1/placement", query)
@@ -196,6 +201,12 @@ func (client *Client) GetFault(ctx context.Context, id string, query GetFaultQue
 // ListSessions sends GET /v1/sessions. List connected subscribers.
 func (client *Client) ListSessions(ctx context.Context, query ListSessionsQuery) (*SessionPage, error) {
 	return readJSON[SessionPage](ctx, client, "/v1/sessions", query)
+}
+
+// GetFenceCoverage sends GET /v1/fence-coverage. Tell whether the fence of a host or a site denies every
+// instance that ran there.
+func (client *Client) GetFenceCoverage(ctx context.Context, query GetFenceCoverageQuery) (*FenceCoverage, error) {
+	return readJSON[FenceCoverage](ctx, client, "/v1/fence-coverage", query)
 }
 
 // GetPropagation sends GET /v1/propagation. Show how long epochs take to reach the subscribers, and who lags.

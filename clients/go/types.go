@@ -334,14 +334,17 @@ type Claims struct {
 }
 
 // Fence every instance of a client but the given ones. `[]` permits none, and two permit a live migration. The
-// blocklist still applies. Requires the feature `client_assignment`. Needs the role orchestrator.
+// blocklist still applies. Requires the feature `client_assignment`, and with `host` also `location_fences`.
+// Needs the role orchestrator.
 type ClientAssign struct {
 	// The client name.
 	Name string `json:"name"`
 	// The instances that may connect and do I/O.
 	InstanceIDs []string `json:"instance_ids"`
-	IfVersion   *int64   `json:"if_version,omitempty"`
-	Force       *bool    `json:"force,omitempty"`
+	// The host of those that are assigned for the first time, or if there is none, of those without a host.
+	Host      *string `json:"host,omitempty"`
+	IfVersion *int64  `json:"if_version,omitempty"`
+	Force     *bool   `json:"force,omitempty"`
 }
 
 func (ClientAssign) isCommand() {}
@@ -397,6 +400,8 @@ type ClientItem struct {
 	Sections []SectionName `json:"sections,omitempty"`
 	// The assigned instances; absent if every instance is permitted.
 	InstanceIDs []string `json:"instance_ids,omitempty"`
+	// Of the assigned instances that have a host.
+	Locations []InstanceLocation `json:"locations,omitempty"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
 }
@@ -894,6 +899,28 @@ type FenceCommit struct {
 	DelayMs int64 `json:"delay_ms"`
 }
 
+type FenceCoverage struct {
+	Epoch int64  `json:"epoch"`
+	Hash  string `json:"hash"`
+	Stale bool   `json:"stale"`
+	// `scope_known`, `complete`, and no unfenced instance.
+	Covered bool `json:"covered"`
+	// A daemon, an agent or an assignment names it.
+	ScopeKnown bool `json:"scope_known"`
+	// No client is unlocated, or all sessions were listed.
+	Complete      bool  `json:"complete"`
+	FencedCount   int64 `json:"fenced_count"`
+	UnfencedCount int64 `json:"unfenced_count"`
+	// The first 100 that are there, and that the map still admits.
+	UnfencedInstances []UnfencedInstance `json:"unfenced_instances"`
+	UnlocatedCount    int64              `json:"unlocated_count"`
+	// The first 100 that may write through an instance whose location the map lacks.
+	UnlocatedClients []string `json:"unlocated_clients"`
+	// The first 100 whose sessions are needed, and whose agents were not reached.
+	UnlistedHosts []string `json:"unlisted_hosts"`
+	SilentMembers []int64  `json:"silent_members"`
+}
+
 type FinalizeUpgradeBody struct {
 	Rollback *bool `json:"rollback,omitempty"`
 }
@@ -1011,6 +1038,14 @@ type GetEpochQuery struct {
 }
 
 type GetFaultQuery struct {
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
+type GetFenceCoverageQuery struct {
+	Scope string `json:"scope"`
 	// Fail with 503 instead of serving stale data.
 	Consistency *string `json:"consistency,omitempty"`
 	// Fail with 503 if the member has not reached this epoch.
@@ -1172,6 +1207,22 @@ type Host struct {
 	Version     int64   `json:"version"`
 }
 
+// Fence every instance that is assigned to a host. Instances that are assigned there later are not affected,
+// until the command is repeated. Needs the role orchestrator.
+type HostFence struct {
+	// The host name.
+	Host      string `json:"host"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (HostFence) isCommand() {}
+
+func (command HostFence) MarshalJSON() ([]byte, error) {
+	type fields HostFence
+	return encodeCommand("host.fence", fields(command))
+}
+
 // Move a host to another rack. Deletes each override that then has two daemons in one failure domain.
 // `/v1/topology` gives the host's `version`. Needs the role operator.
 type HostMove struct {
@@ -1190,6 +1241,21 @@ func (HostMove) isCommand() {}
 func (command HostMove) MarshalJSON() ([]byte, error) {
 	type fields HostMove
 	return encodeCommand("host.move", fields(command))
+}
+
+// Delete the fence of a host. Needs the role operator.
+type HostUnfence struct {
+	// The host name.
+	Host      string `json:"host"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (HostUnfence) isCommand() {}
+
+func (command HostUnfence) MarshalJSON() ([]byte, error) {
+	type fields HostUnfence
+	return encodeCommand("host.unfence", fields(command))
 }
 
 type ImportCheckpoint struct {
@@ -1229,6 +1295,15 @@ type ImportStep struct {
 	Closed *bool `json:"closed,omitempty"`
 	// An operator continues the import of a principal with a lower role.
 	TakesOver *bool `json:"takes_over,omitempty"`
+}
+
+type InstanceLocation struct {
+	InstanceID string `json:"instance_id"`
+	Host       string `json:"host"`
+	// That of its host at that time.
+	Site *string `json:"site,omitempty"`
+	// The `log_index` of its first assignment to a host.
+	Version int64 `json:"version"`
 }
 
 type ListActingSetsQuery struct {
@@ -1345,6 +1420,8 @@ type ListClaimsQuery struct {
 type ListClientsQuery struct {
 	// Only clients with a grant on this pool.
 	Pool *string `json:"pool,omitempty"`
+	// Only clients with an instance that is assigned to this host, instead of `pool`.
+	Host *string `json:"host,omitempty"`
 	// Only names with this prefix.
 	Prefix *string `json:"prefix,omitempty"`
 	Limit  *int64  `json:"limit,omitempty"`
@@ -1497,6 +1574,24 @@ type ListFlagsResponse struct {
 	Stale      bool    `json:"stale"`
 	NextCursor *string `json:"next_cursor"`
 	Items      []Flag  `json:"items"`
+}
+
+type ListLocationFencesQuery struct {
+	Limit *int64 `json:"limit,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor *string `json:"cursor,omitempty"`
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
+type ListLocationFencesResponse struct {
+	Epoch      int64           `json:"epoch"`
+	Hash       string          `json:"hash"`
+	Stale      bool            `json:"stale"`
+	NextCursor *string         `json:"next_cursor"`
+	Items      []LocationFence `json:"items"`
 }
 
 type ListMembersQuery struct {
@@ -1671,6 +1766,15 @@ type ListWitnessesResponse struct {
 	Stale      bool         `json:"stale"`
 	NextCursor *string      `json:"next_cursor"`
 	Items      []WitnessSet `json:"items"`
+}
+
+type LocationFence struct {
+	// `host:NAME` or `site:NAME`.
+	Scope string `json:"scope"`
+	// It denies the instances whose location has at most this `version`.
+	MaxAssignmentVersion int64 `json:"max_assignment_version"`
+	// The `log_index` of the record's last write.
+	Version int64 `json:"version"`
 }
 
 // If a host, rack or site is safe to stop, keep its daemons from being marked out. Sets `noout`. Until
@@ -2262,6 +2366,37 @@ const (
 	SeverityCritical Severity = "critical"
 )
 
+// Fence every instance that is assigned to a site. An instance keeps the site that its host had at its
+// assignment. Needs the role orchestrator.
+type SiteFence struct {
+	// The site name.
+	Site      string `json:"site"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (SiteFence) isCommand() {}
+
+func (command SiteFence) MarshalJSON() ([]byte, error) {
+	type fields SiteFence
+	return encodeCommand("site.fence", fields(command))
+}
+
+// Delete the fence of a site. Needs the role operator.
+type SiteUnfence struct {
+	// The site name.
+	Site      string `json:"site"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (SiteUnfence) isCommand() {}
+
+func (command SiteUnfence) MarshalJSON() ([]byte, error) {
+	type fields SiteUnfence
+	return encodeCommand("site.unfence", fields(command))
+}
+
 type Stage string
 
 const (
@@ -2391,6 +2526,12 @@ type Topology struct {
 
 type TransferLeaderBody struct {
 	MemberID *int64 `json:"member_id,omitempty"`
+}
+
+type UnfencedInstance struct {
+	Client     string `json:"client"`
+	InstanceID string `json:"instance_id"`
+	Host       string `json:"host"`
 }
 
 type UpdateMemberBody struct {

@@ -64,7 +64,7 @@ SubscriberIds ReaderSet::find_affected_readers(const Delta& delta) const {
 
 bool ReaderSet::may_affect_any_reader(std::string_view key) const {
   static const std::string address_prefix = map::make_address_blocklist_key("");
-  if (key.starts_with(kFeaturePrefix)) return true;
+  if (key.starts_with(kFeaturePrefix) || key.starts_with(map::kLocationFencePrefix)) return true;
   if (!key.starts_with(address_prefix)) return false;
   const auto range = map::parse_address_range(key.substr(address_prefix.size()));
   return range && std::ranges::any_of(addresses_, [&](const map::IpAddress& address) {

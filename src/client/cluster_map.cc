@@ -241,6 +241,7 @@ AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, Poo
     return AccessDecision::kUnauthenticated;
   }
   if (!map::admits_instance(*record, client.instance_id) ||
+      !map::find_location_fence(records, *record, client.instance_id).empty() ||
       map::is_instance_blocklisted(records, client.name, client.instance_id) ||
       map::is_address_blocklisted(records, address, &client::get_prefix_lengths(records))) {
     return AccessDecision::kBlocklisted;

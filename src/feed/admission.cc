@@ -25,6 +25,18 @@ const char* get_record_kind(Kind kind) {
   return kind == Kind::kAgent ? typeid(fb::Agent).name() : typeid(fb::Relay).name();
 }
 
+Status check_assignment(const RecordReader& records, const Identity& identity) {
+  const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(identity.name));
+  if (client == nullptr || !map::admits_instance(*client, identity.instance_id)) {
+    return Error{ErrorCode::kBlocklisted,
+                 fmt::format("{} is not assigned to instance {}", describe_identity(identity), identity.instance_id)};
+  }
+  const std::string scope = map::find_location_fence(records, *client, identity.instance_id);
+  if (scope.empty()) return {};
+  return Error{ErrorCode::kBlocklisted, fmt::format("instance {} of {} was assigned to {} before its fence",
+                                                    identity.instance_id, describe_identity(identity), scope)};
+}
+
 }  // namespace
 
 std::string describe_identity(const Identity& identity) {
@@ -100,9 +112,8 @@ Status authorize_identity(const RecordReader& records, const Identity& identity,
     return Error{ErrorCode::kBlocklisted,
                  fmt::format("instance {} of {} is blocklisted", identity.instance_id, describe_identity(identity))};
   }
-  if (!identity.is_daemon() && !map::admits_instance(records, identity.name, identity.instance_id)) {
-    return Error{ErrorCode::kBlocklisted,
-                 fmt::format("{} is not assigned to instance {}", describe_identity(identity), identity.instance_id)};
+  if (!identity.is_daemon()) {
+    if (Status status = check_assignment(records, identity); !status) return status;
   }
   if (map::is_address_blocklisted(records, identity.address.ip)) {
     return Error{ErrorCode::kBlocklisted,

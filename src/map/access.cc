@@ -60,9 +60,33 @@ bool admits_instance(const fb::Client& client, std::string_view instance_id) {
   return false;
 }
 
+const fb::InstanceLocation* find_instance_location(const fb::Client& client, std::string_view instance_id) {
+  if (client.locations() == nullptr) return nullptr;
+  for (const fb::InstanceLocation* location : *client.locations()) {
+    if (to_view(location->instance_id()) == instance_id) return location;
+  }
+  return nullptr;
+}
+
+std::string find_location_fence(const RecordReader& records, const fb::Client& client, std::string_view instance_id) {
+  const fb::InstanceLocation* location = find_instance_location(client, instance_id);
+  if (location == nullptr) return {};
+  for (const auto& [kind, name] : {std::pair("host:", location->host()), std::pair("site:", location->site())}) {
+    if (name == nullptr) continue;
+    const std::string key = join_parts({kLocationFencePrefix, kind, to_view(name)});
+    const std::optional<std::string_view> value = records.find_record(key);
+    if (!value) continue;
+    const auto* fence = decode_record<fb::LocationFence>(*value);
+    if (fence == nullptr || location->version() <= fence->max_assignment_version())
+      return key.substr(kLocationFencePrefix.size());
+  }
+  return {};
+}
+
 bool admits_instance(const RecordReader& records, std::string_view client_name, std::string_view instance_id) {
   const auto* client = find_decoded<fb::Client>(records, make_client_key(client_name));
-  return client != nullptr && admits_instance(*client, instance_id);
+  return client != nullptr && admits_instance(*client, instance_id) &&
+         find_location_fence(records, *client, instance_id).empty();
 }
 
 bool has_small_order(std::string_view public_key) {

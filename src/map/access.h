@@ -9,6 +9,7 @@
 
 namespace clustermap::fb {
 struct Client;
+struct InstanceLocation;
 }  // namespace clustermap::fb
 
 // Access decisions. A malformed record denies the access that depends on it, and no other.
@@ -44,7 +45,11 @@ bool is_instance_blocklisted(const RecordReader& records, std::string_view clien
 
 // False if client.assign has restricted the client to other instances.
 bool admits_instance(const fb::Client& client, std::string_view instance_id);
-// Also false if the client does not exist.
+// Returns nullptr unless client.assign has given the instance a host.
+const fb::InstanceLocation* find_instance_location(const fb::Client& client, std::string_view instance_id);
+// Returns the scope, "host:NAME" or "site:NAME", of a fence that denies the instance, or an empty string.
+std::string find_location_fence(const RecordReader& records, const fb::Client& client, std::string_view instance_id);
+// False if the client does not exist, is assigned to other instances, or the instance's host or site is fenced.
 bool admits_instance(const RecordReader& records, std::string_view client_name, std::string_view instance_id);
 
 // True for each encoding of an Ed25519 point of order 1, 2, 4 or 8, for which anyone can compute a valid signature.

@@ -109,6 +109,8 @@ std::string make_instance_blocklist_key(std::string_view client, std::string_vie
   return join_parts({kBlocklistPrefix, "instance/", client, "/", instance_id});
 }
 
+std::string make_location_fence_key(std::string_view scope) { return join_parts({kLocationFencePrefix, scope}); }
+
 std::string make_token_key(std::string_view token_sha256) {
   return join_parts({kTokenPrefix, encode_hex(token_sha256)});
 }

@@ -22,6 +22,7 @@ inline constexpr std::string_view kActingGroupPrefix = "p/acting/";
 inline constexpr std::string_view kOverridePrefix = "p/override/";
 inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
+inline constexpr std::string_view kLocationFencePrefix = "a/fence/";
 inline constexpr std::string_view kOwnerPrefix = "s/owner/";
 inline constexpr std::string_view kFenceOwnerPrefix = "s/fence-owner/";
 inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
@@ -58,6 +59,8 @@ std::string make_alive_group_key(DaemonId id);
 std::string make_client_key(std::string_view name);
 std::string make_address_blocklist_key(std::string_view canonical_address);
 std::string make_instance_blocklist_key(std::string_view client, std::string_view instance_id);
+// `scope` is "host:NAME" or "site:NAME".
+std::string make_location_fence_key(std::string_view scope);
 // `token_sha256` is the 32-byte digest.
 std::string make_token_key(std::string_view token_sha256);
 

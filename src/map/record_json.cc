@@ -323,6 +323,26 @@ void write_instance_ids(FieldWriter& writer, const fb::Client& client) {
   list_writer.end_array();
 }
 
+void write_locations(FieldWriter& field_writer, const fb::Client& client) {
+  JsonWriter* writer = field_writer.begin_value(client.locations() == nullptr);
+  if (writer == nullptr) return;
+  writer->begin_array();
+  for (const fb::InstanceLocation* location : *client.locations()) {
+    writer->begin_object();
+    writer->write_field("instance_id", to_view(location->instance_id()));
+    writer->write_field("host", to_view(location->host()));
+    if (location->site() != nullptr) writer->write_field("site", to_view(location->site()));
+    writer->write_field("version", location->version());
+    writer->end_object();
+  }
+  writer->end_array();
+}
+
+constexpr Field kLocationFields[] = {{"instance_id", kString},
+                                     {"host", kString},
+                                     {"site", kString, "That of its host at that time", kOptional},
+                                     {"version", kUnsigned, "The `log_index` of its first assignment to a host"}};
+constexpr ValueType kLocation{.kind = ValueType::Kind::kObject, .name = "InstanceLocation", .fields = kLocationFields};
 constexpr ValueType kAccessByPool{.kind = ValueType::Kind::kDictionary, .element = &kAccessChoice};
 
 // The fields that the first release lacks are optional, so that its clients have the same item under every module.
@@ -334,6 +354,13 @@ constexpr ItemField<fb::Client> kClientFields[] = {
     {{"sections", kList<kSectionChoice>, "Absent if the client may receive all of them", kOptional}, write_sections},
     {{"instance_ids", kList<kString>, "The assigned instances; absent if every instance is permitted", kOptional},
      write_instance_ids},
+    {{"locations", kList<kLocation>, "Of the assigned instances that have a host", kOptional}, write_locations},
+};
+
+constexpr ItemField<fb::LocationFence> kLocationFenceFields[] = {
+    {{"scope", kString, "`host:NAME` or `site:NAME`"}, write_member<&fb::LocationFence::scope>},
+    {{"max_assignment_version", kUnsigned, "It denies the instances whose location has at most this `version`"},
+     write_member<&fb::LocationFence::max_assignment_version>},
 };
 
 constexpr ItemField<fb::BlocklistEntry> kBlocklistFields[] = {
@@ -374,6 +401,7 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::Daemon, kDaemonFields>(kDaemonPrefix, "daemon", "Daemon"),
     make_item_type<fb::Client, kClientFields>(kClientPrefix, "client", "Client"),
     make_item_type<fb::BlocklistEntry, kBlocklistFields>(kBlocklistPrefix, "blocklist", "BlocklistEntry"),
+    make_item_type<fb::LocationFence, kLocationFenceFields>(kLocationFencePrefix, "location_fence", "LocationFence"),
     make_item_type<fb::Override, kOverrideFields>(kOverridePrefix, "override", "Override"),
     make_item_type<fb::Pool, kPoolFields>(kPoolPrefix, "pool", "Pool"),
     make_item_type<fb::ActingGroup, kActingGroupFields>(kActingGroupPrefix, "acting_group", "ActingGroup"),

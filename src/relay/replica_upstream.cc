@@ -190,6 +190,7 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   }
   if (query.has_positions()) publisher_.collect_positions(*answer.mutable_positions());
   if (query.has_sessions_of_client()) publisher_.get_sessions().list_sessions(query.sessions_of_client(), answer);
+  if (query.has_sessions_from()) publisher_.get_sessions().list_sessions(query.sessions_from(), answer);
   if (query.has_required_features()) {
     answer.set_feature_gap((query.required_features() & ~kSupportedFeatures) != 0
                                ? "a member's relay lacks the feature"

@@ -143,8 +143,8 @@ class Store(contextlib.ExitStack):
         self.operations = []
         self.value_numbers = itertools.count()
 
-    def start(self, pg_count, object_count=1, flags=(), has_only_agents=False, rack_sizes=RACK_SIZES):
-        """By default every other daemon has an agent."""
+    def start(self, pg_count, object_count=1, flags=(), has_only_agents=False, rack_sizes=RACK_SIZES, sites=None):
+        """By default every other daemon has an agent. `sites` has the site of each rack, and each gets one copy."""
         self.network = self.enter_context(DataNetwork())
         for feature in ("acting_sets", "gradual_splits"):
             self.apply_command("feature.require", feature=feature)
@@ -152,8 +152,11 @@ class Store(contextlib.ExitStack):
             self.apply_command("flag.set", flag=flag, scope="cluster")
         racks = enumerate(rack for rack, size in enumerate(rack_sizes) for _ in range(size))
         self.daemons = [Daemon(self, index, has_only_agents or index % 2 == 0, rack) for index, rack in racks]
+        for rack_index, site in enumerate(sites or ()):
+            self.apply_command("rack.move", rack=f"rack{rack_index}", site=site)
         self.start_daemons()
-        self.apply_command("pool.create", name=POOL_NAME, pg_count=pg_count, size=3, failure_domain="rack")
+        failure_domain = "rack"
+        self.apply_command("pool.create", name=POOL_NAME, pg_count=pg_count, size=3, failure_domain=failure_domain)
         self.pool_id = self.get_json(f"/v1/pools/{POOL_NAME}")["item"]["id"]
         self.apply_command("client.grant", name="vm", public_keys=[self.public_key], pools={POOL_NAME: "rw"})
         self.client = Client(self)

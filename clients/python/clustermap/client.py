@@ -89,9 +89,10 @@ class Client(Transport):
         return cast(Item[responses.Pool], self.read_json(f"/v1/pools/{quote_segment(name)}"))
 
     def list_clients(
-        self, *, pool: str | None = None, prefix: str | None = None, limit: int | None = None
+        self, *, pool: str | None = None, host: str | None = None, prefix: str | None = None, limit: int | None = None
     ) -> Page[responses.Client]:
-        return cast(Page[responses.Client], self.read_list("/v1/clients", {"pool": pool, "prefix": prefix}, limit))
+        parameters = {"pool": pool, "host": host, "prefix": prefix}
+        return cast(Page[responses.Client], self.read_list("/v1/clients", parameters, limit))
 
     def get_client(self, name: str) -> Item[responses.Client]:
         return cast(Item[responses.Client], self.read_json(f"/v1/clients/{quote_segment(name)}"))
@@ -227,6 +228,13 @@ class Client(Transport):
 
     def get_propagation(self) -> responses.Propagation:
         return cast(responses.Propagation, self.read_json("/v1/propagation"))
+
+    def list_location_fences(self) -> Page[responses.LocationFence]:
+        return cast(Page[responses.LocationFence], self.read_list("/v1/location-fences"))
+
+    def get_fence_coverage(self, scope: str) -> responses.FenceCoverage:
+        """Tells whether the fence of `scope`, "host:NAME" or "site:NAME", denies every instance that ran there."""
+        return cast(responses.FenceCoverage, self.read_json("/v1/fence-coverage", {"scope": scope}, _REPORT_WAIT_S))
 
     def has_seen_instance(self, client: str, instance_id: str) -> bool:
         """True if the answering member has heard of a session, current or past, of this instance."""

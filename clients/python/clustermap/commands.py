@@ -36,6 +36,7 @@ class ClientAssign(TypedDict):
     type: Literal["client.assign"]
     name: str
     instance_ids: list[str | int]
+    host: NotRequired[str]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -69,6 +70,34 @@ class BlocklistRemove(TypedDict):
     address: NotRequired[str]
     client: NotRequired[str]
     instance_id: NotRequired[str | int]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class HostFence(TypedDict):
+    type: Literal["host.fence"]
+    host: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class SiteFence(TypedDict):
+    type: Literal["site.fence"]
+    site: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class HostUnfence(TypedDict):
+    type: Literal["host.unfence"]
+    host: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class SiteUnfence(TypedDict):
+    type: Literal["site.unfence"]
+    site: str
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -409,6 +438,10 @@ Command = (
     | ClientRevoke
     | BlocklistAdd
     | BlocklistRemove
+    | HostFence
+    | SiteFence
+    | HostUnfence
+    | SiteUnfence
     | DaemonCreate
     | DaemonReplace
     | DaemonUpdate

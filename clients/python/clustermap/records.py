@@ -261,7 +261,7 @@ class Client(Record):
     locations: Annotated[tuple[InstanceLocation, ...], _read_instance_locations] = ()
 
     def admits_instance(self, instance_id: str) -> bool:
-        """False if client.assign has restricted the client to other instances."""
+        """False if client.assign has restricted the client to other instances. A LocationFence may deny it too."""
         return not self.is_assigned or instance_id in self.instance_ids
 
 
@@ -274,6 +274,22 @@ class BlocklistEntry(Record):
     instance_id: _OptionalString
     expires_at_ms: _Int64
     ttl_seconds: _UInt32 = 0
+
+
+@dataclass(frozen=True)
+class LocationFence(Record):
+    """`scope` is "host:NAME" or "site:NAME"."""
+
+    scope: _String
+    max_assignment_version: _UInt64
+
+    def denies_instance(self, client: Client, instance_id: str) -> bool:
+        kind, _, name = self.scope.partition(":")
+        return any(
+            (location.instance_id, getattr(location, kind)) == (instance_id, name)
+            and location.version <= self.max_assignment_version
+            for location in client.locations
+        )
 
 
 RecordType = TypeVar("RecordType", bound=Record)
@@ -292,6 +308,7 @@ KEY_PREFIXES: dict[type[Record], bytes] = {
     AliveGroup: b"t/alive/",
     Client: b"a/client/",
     BlocklistEntry: b"a/block/",
+    LocationFence: b"a/fence/",
 }
 
 

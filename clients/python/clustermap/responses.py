@@ -59,6 +59,13 @@ Daemon = TypedDict(
 )
 
 
+class InstanceLocation(TypedDict):
+    instance_id: str
+    host: str
+    site: NotRequired[str]
+    version: int
+
+
 class Client(TypedDict):
     name: str
     public_keys: list[str]
@@ -66,6 +73,7 @@ class Client(TypedDict):
     owner: NotRequired[str]
     sections: NotRequired[list[commands.SectionName]]
     instance_ids: NotRequired[list[str]]
+    locations: NotRequired[list[InstanceLocation]]
     version: int
 
 
@@ -217,6 +225,12 @@ class ImportCheckpoint(TypedDict):
 class RackSite(TypedDict):
     rack: str
     site: str
+    version: int
+
+
+class LocationFence(TypedDict):
+    scope: str
+    max_assignment_version: int
     version: int
 
 
@@ -600,6 +614,25 @@ class FaultPage(Page[Fault]):
     groups: list[FaultGroup]
 
 
+class UnfencedInstance(TypedDict):
+    client: str
+    instance_id: str
+    host: str
+
+
+class FenceCoverage(State):
+    covered: bool
+    scope_known: bool
+    complete: bool
+    fenced_count: int
+    unfenced_count: int
+    unfenced_instances: list[UnfencedInstance]
+    unlocated_count: int
+    unlocated_clients: list[str]
+    unlisted_hosts: list[str]
+    silent_members: list[int]
+
+
 class SessionPage(Page[Session]):
     complete: bool
     truncated: bool
@@ -769,3 +802,12 @@ class RackSiteChange(TypedDict):
     operation: NotRequired[Literal["put", "delete"]]
     item: RackSite | UndecodableItem | None
     previous_item: NotRequired[RackSite | UndecodableItem | None]
+
+
+class LocationFenceChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["location_fence"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: LocationFence | UndecodableItem | None
+    previous_item: NotRequired[LocationFence | UndecodableItem | None]

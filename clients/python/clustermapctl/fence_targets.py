@@ -1,11 +1,12 @@
-"""Detects a fence whose client or instance id is mistyped, and which therefore stops no writer."""
+"""Detects a fence that may miss a writer: a name in it is mistyped, or an instance has no host."""
 
 import concurrent.futures
 import time
 from typing import Any
 
 from clustermap import Client, NotFoundError, RequestError
-from clustermapctl.operation import Invocation
+from clustermapctl import output
+from clustermapctl.operation import EXIT_UNKNOWN_TARGET, Invocation
 
 _MEMBER_TIMEOUT_S = 2
 # A relay reports an instance to the members shortly after it has admitted it.
@@ -23,6 +24,45 @@ def list_unknown_targets(invocation: Invocation, commands: list[Any]) -> list[st
         time.sleep(_REPORT_DELAY_S)
         targets = _ask_every_member(invocation, targets)
     return [_describe_target(invocation.client, *target) for target in sorted(targets)]
+
+
+def check_coverage(invocation: Invocation, commands: list[Any]) -> dict[str, Any]:
+    """Returns the field `coverage` for the hosts and sites that `commands` fence. Reports each that is not covered."""
+    kinds = {"host.fence": "host", "site.fence": "site"}
+    scopes = [f"{kind}:{command[kind]}" for command in commands if (kind := kinds.get(command["type"]))]
+    coverage: dict[str, Any] = {}
+    for scope in dict.fromkeys(scopes):
+        try:
+            coverage[scope] = invocation.client.get_fence_coverage(scope)
+        except RequestError as error:
+            coverage[scope] = {"covered": False, "error": error.response["error"]}
+        if not coverage[scope]["covered"]:
+            output.print_diagnostic(f"the fence of {scope} is committed, but {_describe_gaps(coverage[scope])}")
+            invocation.exit_code = EXIT_UNKNOWN_TARGET
+    return {"coverage": coverage} if coverage else {}
+
+
+def _format_sample(names: list[str], count: int) -> str:
+    return ", ".join(names) + (f" and {count - len(names)} more" if count > len(names) else "")
+
+
+def _describe_gaps(coverage: Any) -> str:
+    if "error" in coverage:
+        return f"its coverage is unknown: {coverage['error']['message']}"
+    gaps = [] if coverage["scope_known"] else ["nothing in the map has that name"]
+    if instances := coverage["unfenced_instances"]:
+        names = ["{instance_id!r} of client {client!r} on {host}".format_map(instance) for instance in instances]
+        gaps.append(f"it misses instances that are not assigned there: {_format_sample(names, coverage['unfenced_count'])}")
+    if not coverage["complete"]:
+        sources = [f"host {host}" for host in coverage["unlisted_hosts"]]
+        sources += [f"member {member_id}" for member_id in coverage["silent_members"]]
+        clients = _format_sample(coverage["unlocated_clients"], coverage["unlocated_count"])
+        gaps.append(
+            f"the sessions of {output.format_names(sources) or 'its hosts'} cannot be listed, and these clients may "
+            f"write from there, because the map lacks their location: {clients}"
+        )
+    remedy = "; fence each with `clustermapctl client assign`" if coverage["scope_known"] else ""
+    return "; and ".join(gaps) + remedy
 
 
 def _select_unseen_targets(client: Client, targets: set[tuple[str, str]]) -> set[tuple[str, str]]:

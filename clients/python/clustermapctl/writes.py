@@ -12,7 +12,7 @@ from clustermap import UnknownOutcomeError
 from clustermap.transport import quote_segment
 from clustermapctl import epochs, output
 from clustermapctl.command_files import flatten_commands, locate_errors, read_commands
-from clustermapctl.fence_targets import list_unknown_targets
+from clustermapctl.fence_targets import check_coverage, list_unknown_targets
 from clustermapctl.keys import write_private_file
 from clustermapctl.operation import EXIT_UNKNOWN_TARGET, Invocation, UsageError
 from clustermapctl.order_condition import submit_unless_conflict
@@ -42,7 +42,7 @@ def confirm_commands(invocation: Invocation, commands: Sequence[Any]) -> None:
     targets_by_type = collections.defaultdict(list)
     for command in flatten_commands(commands):
         if consequences.get(command["type"]):
-            targets_by_type[command["type"]].append(str(command.get("name", command.get("id", command.get("host")))))
+            targets_by_type[command["type"]].append(str(command.get("name", command.get("id", command.get("host", command.get("site"))))))
     descriptions = []
     for command_type, targets in targets_by_type.items():
         descriptions.append(f"{command_type} of {output.format_names(targets)} {consequences[command_type]}")
@@ -107,11 +107,11 @@ def wait_for_enforcement(invocation: Invocation, command: Any, result: Any) -> A
     try:
         clients = _list_restricted_clients(command)
         barrier = invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout, clients=clients)
-        return result | {"barrier": barrier}
     except RequestError as error:
         # Any other exit code would state that the command had no effect.
         response = result | {"barrier": error.response, "error": error.response["error"]}
         raise BarrierTimeoutError(response) from error
+    return result | {"barrier": barrier} | check_coverage(invocation, list(flatten_commands([command])))
 
 
 def run_command(invocation: Invocation) -> Any:

@@ -133,6 +133,7 @@ void DeliveryReporter::handle_agent_query(const pb::AgentQuery& query) {
     status.set_epoch(agent->delivery.is_reported ? agent->delivery.reported_epoch : agent->sent_epoch);
     status.set_lag_ms(to_milliseconds(lag));
     status.set_release(agent->delivery.release);
+    status.set_address(map::format_ip_address(agent->identity.address.ip));
     if (statuses.agents_size() < kMaxAgentsPerReport) continue;
     context_.upstream.report_agent_statuses(statuses);
     statuses.clear_agents();

@@ -36,6 +36,7 @@ void DownstreamIndex::remove_downstream(Downstream& downstream) {
 std::vector<Downstream*> DownstreamIndex::find_affected(std::string_view key) const {
   static const std::string address_prefix = map::make_address_blocklist_key("");
   if (key.starts_with(kFeaturePrefix)) return find_by_key_prefix("");
+  if (key.starts_with(map::kLocationFencePrefix)) return find_by_key_prefix(map::kClientPrefix);
   if (key.starts_with(kRevocationPrefix)) return find_by_key_prefix(map::kRelayPrefix);
   if (!key.starts_with(address_prefix)) {
     return collect_range(key.starts_with(map::kBlocklistPrefix) ? by_instance_key_ : by_identity_key_, key,

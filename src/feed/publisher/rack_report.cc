@@ -62,6 +62,8 @@ void copy_agent_statuses(const RackIndex& racks, std::string_view rack, const pb
     agent.set_epoch(reported.epoch());
     agent.set_lag_ms(reported.lag_ms());
     agent.set_release(limit_label(reported.release()));
+    if (const auto address = map::parse_ip_address(reported.address()))
+      agent.set_address(map::format_ip_address(*address));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <unordered_set>
+
 #include "feed/rack_authority.h"
 #include "feed/session_proof.h"
 #include "map/access.h"
@@ -57,6 +59,18 @@ void encode_identity(const SessionRecord& session, auto& message) {
   message.set_connected_at_ms(session.connected_at_ms);
   message.set_agent_host(session.agent_host);
   message.set_relay_name(session.relay_name);
+}
+
+// Returns false if `answer` is full.
+bool try_list_session(const SessionRecord& session, pb::RelayAnswer& answer) {
+  if (answer.sessions_size() == kMaxListedSessions) {
+    answer.set_truncated(true);
+    return false;
+  }
+  pb::RelayAnswer::Session& listed = *answer.add_sessions();
+  encode_identity(session, listed);
+  listed.set_epoch(session.downstream->sent_epoch);
+  return true;
 }
 
 }  // namespace
@@ -327,11 +341,24 @@ void SessionTable::list_sessions(const std::string& client_name, pb::RelayAnswer
   for (auto entry = find_first({.name = client_name}); entry != index_.end(); ++entry) {
     const SessionRecord& session = **entry;
     if (!client_name.empty() && session.identity.name != client_name) return;
-    if (!is_authorized(session)) continue;
-    if (answer.sessions_size() == kMaxListedSessions) return answer.set_truncated(true);
-    pb::RelayAnswer::Session& listed = *answer.add_sessions();
-    encode_identity(session, listed);
-    listed.set_epoch(session.downstream->sent_epoch);
+    if (is_authorized(session) && !try_list_session(session, answer)) return;
+  }
+}
+
+void SessionTable::list_sessions(const pb::RelayQuery::SessionOrigins& origins, pb::RelayAnswer& answer) const {
+  const std::unordered_set<std::string_view> hosts(origins.hosts().begin(), origins.hosts().end());
+  const std::unordered_set<std::string_view> addresses(origins.addresses().begin(), origins.addresses().end());
+  const RecordReader& records = context_.get_records();
+  for (const SessionRecord* session : index_) {
+    const Identity& identity = session->identity;
+    if (identity.is_daemon()) continue;
+    const bool is_selected = session->agent_host.empty()
+                                 ? !addresses.empty() && addresses.contains(map::format_ip_address(identity.address.ip))
+                                 : hosts.contains(session->agent_host);
+    // The fenced sessions of a silent host stay in this table, and would fill the answer.
+    if (!is_selected || !is_authorized(*session) || !map::admits_instance(records, identity.name, identity.instance_id))
+      continue;
+    if (!try_list_session(*session, answer)) return;
   }
 }
 

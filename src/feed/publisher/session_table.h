@@ -41,6 +41,8 @@ class SessionTable {
   std::string describe_feature_gap(FeatureMask features) const;
   // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
   void list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const;
+  // Omits the instances that an assignment, or a fence of a host or a site, denies.
+  void list_sessions(const pb::RelayQuery::SessionOrigins& origins, pb::RelayAnswer& answer) const;
   // Call it at least once per second.
   void record_activity(TimePoint now) { stall_detector_.record_activity(now); }
 

@@ -4,6 +4,8 @@ constexpr std::string_view kPriorityCommandNames[] = {
     "client.assign",
     "client.revoke",
     "blocklist.add",
+    "host.fence",
+    "site.fence",
     "daemon.mark_out",
     "daemon.mark_down",
     "daemon.confirm_stopped",

@@ -22,5 +22,6 @@
 "GET /v1/checkpoints",
 "GET /v1/checkpoints/{id}",
 "GET /v1/racks",
+"GET /v1/location-fences",
 "GET /v1/placement",
 "GET /v1/topology",

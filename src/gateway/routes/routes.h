@@ -55,6 +55,9 @@ RouteHandler<const FaultServices> handle_list_faults, handle_get_fault, handle_g
 RouteHandler<const SubscriberServices> handle_list_sessions;
 RouteHandler<const BarrierServices> handle_barrier;
 
+// fence_coverage.cc
+RouteHandler<const SubscriberServices> handle_get_fence_coverage;
+
 // propagation.cc
 RouteHandler<const SubscriberServices> handle_get_propagation;
 RouteHandler<const QueryServices> handle_list_agents;

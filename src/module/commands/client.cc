@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "module/commands/feature.h"
+#include "module/commands/location_fence.h"
 #include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
 #include "module/instance_fences.h"
@@ -72,8 +73,10 @@ Status grant_client(Transaction& transaction, const Command& command) {
   if (const JsonValue* sections = command.fields.find_member("sections"))
     client.sections = compute_section_mask(*sections);
   if (previous != nullptr && previous->is_assigned()) {
+    fb::ClientT assigned = map::unpack_record(*previous);
     client.is_assigned = true;
-    client.instance_ids = map::unpack_record(*previous).instance_ids;
+    client.instance_ids = std::move(assigned.instance_ids);
+    client.locations = std::move(assigned.locations);
   }
   if (previous == nullptr) release_fence_pools(transaction, client.name);
   RETURN_IF_ERROR(assign_client_owner(transaction, command.caller, previous, client));
@@ -102,12 +105,15 @@ Status assign_client(Transaction& transaction, const Command& command) {
   auto client = load_client(transaction, command);
   RETURN_IF_ERROR(client);
   client->is_assigned = command.fields.has_member("instance_ids");
-  client->instance_ids.clear();
+  const std::vector<std::string> previous_ids = std::exchange(client->instance_ids, {});
   if (client->is_assigned) {
     RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kClientAssignment));
     for (const JsonValue& id : command.fields.get_member("instance_ids").children)
       client->instance_ids.push_back(id.text);
   }
+  const std::string_view host = command.fields.get_text("host");
+  if (!host.empty()) RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kLocationFences));
+  RETURN_IF_ERROR(update_locations(transaction, *client, previous_ids, host));
   return transaction.put_record(map::make_client_key(client->name), *client);
 }
 
@@ -152,6 +158,8 @@ constexpr Field kGrantFields[] = {
 constexpr Field kAssignFields[] = {
     kClientName,
     {"instance_ids", kList<kInstanceId, kMaxAssignedInstanceCount, 0>, "The instances that may connect and do I/O"},
+    {"host", kName,
+     "The host of those that are assigned for the first time, or if there is none, of those without a host", kOptional},
 };
 constexpr Field kClientNameFields[] = {kClientName};
 
@@ -177,7 +185,7 @@ constexpr CommandType kClientTypes[] = {
      .role = Role::kOrchestrator,
      .summary = "Fence every instance of a client but the given ones",
      .details = "`[]` permits none, and two permit a live migration. The blocklist still applies. Requires the feature "
-                "`client_assignment`",
+                "`client_assignment`, and with `host` also `location_fences`",
      .fields = kAssignFields,
      .example = R"({"name": "vm-1", "instance_ids": ["a1", "b2"]})",
      .apply_command = assign_client,

@@ -8,13 +8,13 @@ namespace clustermap::module {
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
     kBlocklistCommands, kFlagCommands, kAttributeCommands, kTokenCommands, kRelayCommands, kAgentCommands,
     kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kRetiredDiskCommands, kRemovedKeyCommands,
-    kWitnessCommands, kBackupCommands, kRackCommands, kNextOnlyCommands;
+    kWitnessCommands, kBackupCommands, kRackCommands, kLocationFenceCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands,     &kBlocklistCommands, &kDaemonCommands,   &kRackCommands,   &kRetiredDiskCommands,
-    &kRemovedKeyCommands, &kLivenessCommands,  &kOverrideCommands, &kPoolCommands,   &kFlagCommands,
-    &kAttributeCommands,  &kTokenCommands,     &kRelayCommands,    &kAgentCommands,  &kActingSetCommands,
-    &kAliveEpochCommands, &kFeatureCommands,   &kWitnessCommands,  &kBackupCommands,
+    &kClientCommands,      &kBlocklistCommands,  &kLocationFenceCommands, &kDaemonCommands,   &kRackCommands,
+    &kRetiredDiskCommands, &kRemovedKeyCommands, &kLivenessCommands,      &kOverrideCommands, &kPoolCommands,
+    &kFlagCommands,        &kAttributeCommands,  &kTokenCommands,         &kRelayCommands,    &kAgentCommands,
+    &kActingSetCommands,   &kAliveEpochCommands, &kFeatureCommands,       &kWitnessCommands,  &kBackupCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

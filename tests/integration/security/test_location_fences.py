@@ -1,0 +1,145 @@
+"""Fences of hosts and sites, through clustermapctl, agents and relays."""
+
+import signal
+
+import pytest
+
+from clustermap import records
+from clustermap.subscriber import Subscriber
+from harness import wait_until
+from harness.agents import Host
+from harness.clustermapctl import Clustermapctl
+from harness.subscribers import create_daemon, grant_client
+
+EXIT_UNKNOWN_TARGET = 10
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster(member_count=1)
+    create_daemon(cluster, 0, host="storage", rack="rack0")
+    cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 1, "size": 1, "force": True})
+    return cluster
+
+
+@pytest.fixture
+def ctl(cluster):
+    return Clustermapctl(cluster)
+
+
+@pytest.fixture
+def host(cluster):
+    """It is in rack1 of the site east."""
+    with Host(cluster, "host1") as host:
+        move_to_site(host, "rack1", "east")
+        yield host
+
+
+def move_to_site(host, rack, site):
+    agent = {"type": "agent.add", "host": host.agent.host, "public_key": host.agent.public_key, "rack": rack}
+    host.cluster.apply_command({"type": "batch", "commands": [agent, {"type": "rack.move", "rack": rack, "site": site}]})
+
+
+def start_writer(host, name, instance_id="first", assigned_host=None, **options):
+    epoch = host.grant_client(name, pools={"volumes": "rw"})
+    if assigned_host:
+        command = {"type": "client.assign", "name": name, "instance_ids": [instance_id], "host": assigned_host}
+        epoch = host.cluster.apply_command(command)["epoch"]
+    reader = host.start_reader(client_name=name, instance_id=instance_id, **options)
+    reader.wait_for_epoch(epoch)
+    return reader
+
+
+def wait_for_session(ctl, name):
+    wait_until(lambda: ctl.get_json(f"session list --client {name}")["items"], f"the session of {name}")
+
+
+@pytest.mark.parametrize("scope", ["host host1", "site east"])
+def test_fence_denies_attached_and_direct_instances_and_no_later_one(cluster, ctl, host, scope):
+    kind, name = scope.split()
+    attached = start_writer(host, "attached", assigned_host="host1").wait_until_attached()
+    direct = start_writer(host, "direct", assigned_host="host1", socket_path=cluster.directory / "absent.sock")
+    elsewhere = start_writer(
+        host, "elsewhere", assigned_host="storage", socket_path=cluster.directory / "absent.sock"
+    )
+    ctl.run_command("rack move rack0 west")
+    assert [item["name"] for item in ctl.get_json("client list --host host1")["items"]] == ["attached", "direct"]
+
+    result = ctl.get_json(f"{kind} fence {name} --wait")
+    assert result["barrier"]["reached"] and result["coverage"][f"{kind}:{name}"]["fenced_count"] == 2
+    ctl.run_command("client assign attached first second --host host1")
+    for reader in (attached, direct, host.start_reader(client_name="attached", instance_id="first")):
+        reader.wait_for_status(is_denied=True)
+    host.start_reader(client_name="attached", instance_id="second").wait_until_attached()
+    elsewhere.wait_for_epoch(result["epoch"])
+
+    assert [item["scope"] for item in ctl.get_json("location-fence list")["items"]] == [f"{kind}:{name}"]
+    assert "cannot be undone" in ctl.run_command(f"undo {result['log_index']}", exit_code=2).stderr
+    ctl.run_command(f"{kind} unfence {name} --yes")
+    host.start_reader(client_name="attached", instance_id="first").wait_until_attached()
+
+
+@pytest.mark.parametrize("scope", ["host fence host1", "site fence east"])
+def test_wait_names_the_connected_instances_that_the_fence_misses(ctl, host, scope):
+    start_writer(host, "unassigned").wait_until_attached()
+    start_writer(host, "misassigned", assigned_host="storage").wait_until_attached()
+    for name in ("unassigned", "misassigned"):
+        wait_for_session(ctl, name)
+    message = ctl.run_command(f"{scope} --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+    assert "'first' of client 'unassigned'" in message and "'first' of client 'misassigned'" in message
+
+    ctl.run_command("client assign misassigned --none")
+    ctl.run_command("client assign unassigned first --host host1")
+    ctl.run_command(f"{scope} --wait")
+
+
+def test_writer_without_a_host_that_is_connected_elsewhere_is_no_obstacle(cluster, ctl, host):
+    start_writer(host, "fenced", assigned_host="host1")
+    with Host(cluster, "host2") as other_host:
+        start_writer(other_host, "unassigned").wait_until_attached()
+        coverage = ctl.get_json("host fence host1 --wait --wait-timeout 60s")["coverage"]["host:host1"]
+    assert coverage["covered"] and coverage["unlocated_clients"] == ["unassigned"]
+
+
+def test_silent_agent_confirms_nothing_while_a_writer_has_no_host(ctl, host):
+    start_writer(host, "fenced", assigned_host="host1")
+    host.grant_client("unassigned", pools={"volumes": "rw"})
+    host.grant_client("reader", pools={"volumes": "r"})
+    host.agent.send_signal(signal.SIGSTOP)
+    message = ctl.run_command("host fence host1 --wait --wait-timeout 1s", exit_code=EXIT_UNKNOWN_TARGET).stderr
+    assert "host1" in message and "unassigned" in message and "reader" not in message
+
+    ctl.run_command("client assign unassigned first --host storage")
+    ctl.run_command("host fence host1 --wait")
+
+
+def test_silent_relay_does_not_hide_an_instance_without_a_host(cluster, ctl, host):
+    relay = cluster.add_relay("relay1", rack="rack1")
+    wait_until(lambda: ctl.get_json("agent list")["items"][0].get("relay") == "relay1", "the agent's move to its rack")
+    start_writer(host, "fenced", assigned_host="host1")
+    host.grant_client("unassigned", pools={"volumes": "rw"})
+    relay.send_signal(signal.SIGSTOP)
+    host.start_reader(client_name="unassigned", instance_id="first").wait_until_attached()
+    # Before, during and after the agent's failover.
+    for _ in range(3):
+        assert "unassigned" in ctl.run_command("host fence host1 --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+
+
+def test_wait_reports_a_name_that_the_map_does_not_have(cluster, ctl):
+    assert "nothing in the map" in ctl.run_command("host fence typo --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+    member = cluster.members[0]
+    assert member.get("/v1/fence-coverage?scope=site:absent").status == 404
+    assert member.get("/v1/fence-coverage?scope=rack:rack0").status == 400
+
+
+def test_python_decodes_locations_and_fences(cluster, ctl, host):
+    start_writer(host, "vm", assigned_host="host1")
+    version = ctl.get_json("client show vm")["item"]["version"]
+    epoch = ctl.get_json("site fence east")["epoch"]
+    with Subscriber(cluster.client_config_file, grant_client(cluster, "observer")) as subscriber:
+        subscriber.wait_for_epoch(epoch)
+        state = subscriber.state.records
+    client = records.decode_record(b"a/client/vm", state[b"a/client/vm"])
+    assert client.locations == (records.InstanceLocation("first", "host1", "east", version),)
+    (fence,) = records.select_records(state, records.LocationFence)
+    assert fence.denies_instance(client, "first") and not fence.denies_instance(client, "second")
