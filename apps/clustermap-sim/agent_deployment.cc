@@ -30,6 +30,7 @@ struct Host {
   std::optional<AgentProcess> agent;
   size_t subscriber_count = 0;
   bool drops_cache = false;  // When a subscriber first turns stale.
+  bool was_silenced = false;
 };
 
 // Has its own identity, connection to the agent and mappings, through the library's core.
@@ -42,6 +43,7 @@ class AttachedSubscriber final : public Subscriber {
                                         .client_name = plan.options.client_name,
                                         .instance_id = plan.options.instance_id,
                                         .private_key = plan.options.private_key,
+                                        .sections = plan.sections,
                                         .agent_socket = host.agent->get_socket_path(),
                                         .allows_direct_connection = false};
     if (plan.uses_callbacks) options.on_map = [this](const ClusterMap& map) { handle_map(map); };
@@ -53,7 +55,7 @@ class AttachedSubscriber final : public Subscriber {
     epoll_event event{EPOLLIN, {.ptr = this}};
     check_system_call(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, subscription_->get_descriptor(), &event), "epoll_ctl");
     recorder.count_library_subscriber();
-    if (!plan.uses_callbacks) host.polled_subscribers.push_back(this);
+    if (!plan.uses_callbacks && !plan.state.is_fenced) host.polled_subscribers.push_back(this);
     host.uniform_epoch.reset();
     ++host.subscriber_count;
   }
@@ -61,7 +63,7 @@ class AttachedSubscriber final : public Subscriber {
   ~AttachedSubscriber() override {
     std::erase(host_.polled_subscribers, this);
     host_.uniform_epoch.reset();
-    if (--host_.subscriber_count == 0) host_.agent.reset();
+    if (--host_.subscriber_count == 0 && !host_.was_silenced) host_.agent.reset();
   }
 
   bool is_daemon_up() const override {
@@ -98,6 +100,10 @@ class AttachedSubscriber final : public Subscriber {
     if (error.get_code() != ErrorCode::kForbidden) throw;
   }
 
+  void report_status(const StatusReport& report) override {
+    subscription_->report_status(client::encode_status_report(report, subscription_->get_map().get_epoch()));
+  }
+
   bool is_stalled() const { return is_stalled_; }
   const std::optional<StoreReader>& get_store() const { return subscription_->get_store(); }
   EpochNumber get_observed_epoch() const { return state_.epoch; }
@@ -105,6 +111,7 @@ class AttachedSubscriber final : public Subscriber {
   // A stale map counts as an outage, because the connection to the agent survives the loss of every relay.
   // Adds the previous map to `replaced_maps` if it may be the last holder of a generation's mappings.
   void process_events(std::deque<ClusterMap>& replaced_maps) {
+    if (state_.is_fenced) return expect_denial();
     ClusterMap map = subscription_->get_map();
     subscription_->process_events();
     if (&subscription_->get_map().get_state() != &map.get_state()) {
@@ -155,6 +162,13 @@ class AttachedSubscriber final : public Subscriber {
   }
 
  private:
+  void expect_denial() {
+    subscription_->process_events();
+    if (!subscription_->is_stale()) recorder_.record_violation("fenced_denied", "a fenced instance has a fresh map");
+    const std::optional<Error>& error = subscription_->get_failure().error;
+    state_.is_denied |= error && error->code == ErrorCode::kBlocklisted;
+  }
+
   void handle_map(const ClusterMap& map) {
     const ClusterMap::State& state = map.get_state();
     if (map.get_epoch() > 0) recorder_.record_epoch(state_, state.contents.epoch, state.contents.hash, !state.delta);
@@ -201,8 +215,20 @@ class AgentDeployment final : public Deployment {
   size_t count_rack_fed_agents(const RackRelayAddresses& addresses) const override {
     return std::ranges::count_if(hosts_, [&](const auto& entry) {
       const auto& [index, host] = entry;
-      return host.agent && std::ranges::count(addresses.at(get_host_rack(index)), host.agent->read_feeding_relay()) > 0;
+      return host.agent &&
+             std::ranges::count(addresses.at(get_host_rack(index)), host.agent->get_process().read_feeding_relay()) > 0;
     });
+  }
+
+  void silence_host(uint32_t host_index) override {
+    Host& host = hosts_.at(host_index);
+    if (!std::exchange(host.was_silenced, true)) host.agent->get_process().pause_process();
+  }
+
+  void restart_silent_hosts() override {
+    for (auto& [index, host] : hosts_) {
+      if (host.was_silenced) host.agent->get_process().kill_process();
+    }
   }
 
   size_t get_start_limit() const override { return kMaxStartingSubscribers; }

@@ -16,7 +16,7 @@ class AgentProcess {
   void restart_without_cache();
   // Counts the feed starts and the generations that the log has gained.
   void flush_counts();
-  std::string read_feeding_relay() const { return process_->read_feeding_relay(); }
+  const ServerProcess& get_process() const { return *process_; }
 
  private:
   Recorder& recorder_;

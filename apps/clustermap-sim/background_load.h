@@ -21,6 +21,8 @@ class BackgroundLoad {
   uint64_t get_answer_count(CommandStatus status) const { return counters_[static_cast<size_t>(status)]; }
   // Returns once the connections are open and the change has started.
   void start_mass_change(MassChange kind);
+  // The second principal sends `commands` on `writer_count` connections.
+  void start_mass_change(MassChange kind, std::vector<Command> commands, size_t writer_count);
   bool has_open_mass_change() const { return open_mass_change_count_ > 0; }
   // Sends no further command.
   void stop_load() { end_time_ = 0; }
@@ -29,8 +31,19 @@ class BackgroundLoad {
   Commands take_commands();
 
  private:
-  CommandSource make_poisson_source(double rate, uint64_t seed, bool is_burst);
-  Command generate_command(bool is_burst);
+  // One thread's share of the open-loop commands.
+  struct Schedule {
+    double rate = 0;  // Of commands.
+    size_t max_outstanding_count = 0;
+    uint32_t burst_batch_size = 0;  // 0 for the measured load.
+    TimeNs start_offset = 0;
+    // Unless 0, nothing is sent later than this after `start_offset`, even if it was scheduled earlier.
+    TimeNs duration = 0;
+  };
+
+  static std::vector<Schedule> plan_schedules(const Options& options);
+  CommandSource make_poisson_source(const Schedule& schedule, uint64_t seed);
+  Command generate_command(uint32_t burst_batch_size);
 
   ClusterAccess burst_access_;
   TimeNs timeout_;

@@ -50,7 +50,7 @@ struct Outcome {
 };
 
 // A set of commands that the second principal sends at one time.
-enum class MassChange { kNone, kFence, kReweight };
+enum class MassChange { kNone, kFence, kReweight, kSiteFence, kEvacuation };
 
 struct Command {
   std::string body;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -30,7 +31,11 @@ enum class ControlOperation {
   kFailDaemons,  // Takes FailurePlan.
   kRestartDaemons,
   kWithdrawReports,
-  kPeer,             // Takes the bytes of an array of PeeringRequest, because every process receives all of them.
+  kPeer,          // Takes the bytes of an array of PeeringRequest, because every process receives all of them.
+  kListDaemons,   // Returns the ids of the daemons that are assigned to the process.
+  kSetPgReports,  // Takes the bytes of an array of PgReport, in the order of `primary_id`.
+  kSilenceSite,   // Takes the names of the site's relays.
+  kRestartSite,
   kGetMeasurements,  // Returns Measurements.
   kStopSubscribers,  // Closes the clients and shuts the daemons down.
 };
@@ -58,20 +63,25 @@ struct Assignment {
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
   bool uses_agents = false;
+  bool has_placement_clients = false;
+  uint32_t site_count = 0;         // 0 unless a site fails.
+  std::string client_instance_id;  // Of every client, if they are assigned. Otherwise each has a random one.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, cluster_id, process_index, process_count, machine_index, machine_count,
                                    daemon_count, client_count, max_identity_count, stalled_count, cacheless_count,
-                                   uses_agents)
+                                   uses_agents, has_placement_clients, site_count, client_instance_id)
 
-// Excludes failed daemons and suspended subscribers.
+// Excludes failed daemons, and suspended and fenced subscribers.
 struct FleetProgress {
   uint32_t subscriber_count = 0;
   uint32_t current_count = 0;  // Connected and not stale.
   uint32_t up_count = 0;       // Daemons that see themselves as up.
+  uint32_t denied_count = 0;   // Fenced instances that have been denied since their site's restart.
   EpochNumber min_epoch = UINT64_MAX;
   std::string last_error;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetProgress, subscriber_count, current_count, up_count, min_epoch, last_error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FleetProgress, subscriber_count, current_count, up_count, denied_count, min_epoch,
+                                   last_error)
 
 struct FailureReport {
   DaemonId reporter_id = 0;
@@ -96,6 +106,32 @@ struct PeeringRequest {
   uint32_t acting_count = 0;  // 0 clears the acting set.
   std::array<DaemonId, 3> acting_ids{};
 };
+
+// What a PG's primary reports.
+struct PgReport {
+  DaemonId primary_id = 0;
+  PoolId pool_id = 0;
+  uint32_t pg = 0;
+  uint32_t complete_count = 0;
+  std::array<DaemonId, 3> complete_ids{};
+  EpochNumber epoch = 0;
+  EpochNumber last_clean_epoch = 0;
+};
+
+// For the arrays that are too long to be sent as JSON values.
+template <typename Element>
+nlohmann::json encode_array(const std::vector<Element>& elements) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(elements.data());
+  return nlohmann::json::binary({bytes, bytes + elements.size() * sizeof(Element)});
+}
+
+template <typename Element>
+std::vector<Element> decode_array(const nlohmann::json& value) {
+  const std::vector<uint8_t>& bytes = value.get_binary();
+  std::vector<Element> elements(bytes.size() / sizeof(Element));
+  std::copy_n(bytes.data(), elements.size() * sizeof(Element), reinterpret_cast<uint8_t*>(elements.data()));
+  return elements;
+}
 
 // The times at which the last subscriber of each kind first held this epoch or a later one; 0 if there is none.
 struct EpochArrival {

@@ -12,6 +12,7 @@ struct SubscriberPlan {
   bool is_stalled = false;
   bool uses_callbacks = false;
   bool drops_cache = false;
+  SectionMask sections = kPublishedSections;  // Only with an agent.
 };
 
 // How the subscribers of one process receive the map. It must outlive them.
@@ -25,6 +26,10 @@ class Deployment {
   virtual void flush_counts() {}
   // The agents that a relay of their own rack feeds.
   virtual size_t count_rack_fed_agents(const RackRelayAddresses& /*addresses*/) const { return 0; }
+  // Pauses the agent of the host, if it has one, so that its connections neither answer nor close.
+  virtual void silence_host(uint32_t /*host_index*/) {}
+  // Restarts the paused agents on their caches. They keep running without a subscriber.
+  virtual void restart_silent_hosts() {}
   // How many subscribers may be starting at once; 0 while the deployment itself starts.
   virtual size_t get_start_limit() const = 0;
   virtual std::unique_ptr<Subscriber> create_subscriber(SubscriberPlan plan) = 0;

@@ -60,6 +60,8 @@ uint32_t get_host_rack(uint32_t host_index) { return get_slot(host_index) / kMax
 
 uint32_t get_index_in_rack(uint32_t host_index) { return get_slot(host_index) % kMaxHostsPerRack; }
 
+std::string make_site_name(uint32_t site_index) { return fmt::format("sim-s{}", site_index); }
+
 std::string make_standalone_relay_name(size_t index) { return fmt::format("{}{}", kStandaloneRelayNamePrefix, index); }
 
 std::string make_rack_relay_name(uint32_t rack_index, uint32_t relay_index) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/section.h"
 #include "config/config.h"
 
 // Names and keys of the simulated fleet. None depends on the fleet's size, so runs of any size can share a cluster.
@@ -14,6 +15,8 @@ inline constexpr uint32_t kRackCount = 20;
 inline constexpr uint32_t kHostsPerRack = 10;
 // The identity of the connections that belong to the simulator itself.
 inline constexpr std::string_view kObserverName = "sim-observer";
+
+inline constexpr SectionMask kPlacementClientSections = to_mask(Section::kTopology) | to_mask(Section::kPools);
 
 inline uint32_t get_rack_index(DaemonId id) { return id % kRackCount; }
 std::string make_rack_name(uint32_t rack_index);
@@ -38,6 +41,14 @@ inline constexpr uint32_t kRelaysPerRack = 2;
 uint32_t get_host_rack(uint32_t host_index);
 // Below kMaxHostsPerRack.
 uint32_t get_index_in_rack(uint32_t host_index);
+// The racks take turns among the sites.
+inline uint32_t get_rack_site(uint32_t rack_index, uint32_t site_count) { return rack_index % site_count; }
+std::string make_site_name(uint32_t site_index);
+inline constexpr uint32_t kFailingSite = 0;
+inline bool is_in_failing_site(uint32_t host_index, uint32_t site_count) {
+  return get_rack_site(get_host_rack(host_index), site_count) == kFailingSite;
+}
+
 inline constexpr std::string_view kRackRelayNamePrefix = "sim-rack-";
 std::string make_rack_relay_name(uint32_t rack_index, uint32_t relay_index);
 inline constexpr std::string_view kStandaloneRelayNamePrefix = "sim-standalone-";

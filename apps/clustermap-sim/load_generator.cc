@@ -15,8 +15,6 @@ namespace {
 
 namespace asio = boost::asio;
 
-// Each outstanding command needs a connection. Later commands wait, and their latency includes that wait.
-constexpr size_t kMaxOutstandingCommands = 4000;
 constexpr size_t kSetupWriterCount = 4;
 
 }  // namespace
@@ -45,12 +43,12 @@ struct LoadGenerator::State {
     answered_commands.push_back(std::move(command));
   }
 
-  asio::awaitable<void> run_schedule(const CommandSource& source) {
+  asio::awaitable<void> run_schedule(const CommandSource& source, size_t max_outstanding_count) {
     asio::steady_timer timer(io_context);
     for (size_t spawned_count = 0; std::optional<Command> command = source(); ++spawned_count) {
       timer.expires_at(net::Clock::time_point(std::chrono::nanoseconds(command->scheduled_time)));
       co_await timer.async_wait(asio::use_awaitable);
-      while (spawned_count - answered_commands.size() >= kMaxOutstandingCommands) {
+      while (spawned_count - answered_commands.size() >= max_outstanding_count) {
         timer.expires_after(std::chrono::milliseconds(1));
         co_await timer.async_wait(asio::use_awaitable);
       }
@@ -83,8 +81,8 @@ LoadGenerator::LoadGenerator(const ClusterAccess& access, TimeNs resolution_time
 
 LoadGenerator::~LoadGenerator() = default;
 
-Commands LoadGenerator::run_open_loop(const CommandSource& source) {
-  state_->spawn_task(state_->run_schedule(source));
+Commands LoadGenerator::run_open_loop(const CommandSource& source, size_t max_outstanding_count) {
+  state_->spawn_task(state_->run_schedule(source, max_outstanding_count));
   return state_->run_tasks();
 }
 

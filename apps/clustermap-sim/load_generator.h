@@ -25,8 +25,9 @@ class LoadGenerator {
                 StatusCounters& counters);
   ~LoadGenerator();
 
-  // Sends each command at its `scheduled_time`, whether or not earlier ones have been answered.
-  Commands run_open_loop(const CommandSource& source);
+  // Sends each command at its `scheduled_time`, whether or not earlier ones have been answered. Each outstanding
+  // command needs a connection, so beyond `max_outstanding_count` they wait, and their latency includes that wait.
+  Commands run_open_loop(const CommandSource& source, size_t max_outstanding_count);
   // Keeps `writer_count` commands outstanding.
   Commands run_closed_loop(const CommandSource& source, size_t writer_count);
   // Sends `commands` in any order, and resubmits those that meet an unavailable service until `deadline`.

@@ -17,7 +17,7 @@ constexpr int kViolationExitCode = 1;
 constexpr int kErrorExitCode = 2;
 
 void add_fleet_options(CLI::App& app, Options& options) {
-  app.option_defaults()->group("Fleet");
+  app.option_defaults()->group("Fleet")->take_last();
   app.add_option("--daemons", options.daemon_count, "Storage daemons")->check(CLI::Range(0, 80'000));
   app.add_option("--clients", options.client_count, "VM clients")->check(CLI::Range(0, 2'000'000));
   app.add_option("--identities", options.max_identity_count, "Client identities, which further clients share")
@@ -26,8 +26,10 @@ void add_fleet_options(CLI::App& app, Options& options) {
   app.add_option("--map-scale", options.map_scale, "Multiplies the map's records, but not the subscribers")
       ->check(CLI::Range(1, 10));
   app.add_option("--fail-rack-at", options.rack_failure_seconds, "Fail one rack this many seconds into the load")
-      ->take_last()
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--failed-racks", options.failed_rack_count, "The racks that --fail-rack-at fails, of 20")
+      ->needs("--fail-rack-at")
+      ->check(CLI::Range(1, 5));
   app.add_option("--partition-rack-at", options.rack_partition_seconds,
                  "Cut one rack's data network this many seconds into the load")
       ->check(CLI::NonNegativeNumber)
@@ -57,6 +59,25 @@ void add_fleet_options(CLI::App& app, Options& options) {
                  "HOST:PORT at which --processes subscriber processes of other machines join");
 }
 
+void add_cell_options(CLI::App& app, Options& options) {
+  app.option_defaults()->group("Cell");
+  app.add_option("--map-daemons", options.map_daemon_count, "Daemons in the map, of which --daemons run")
+      ->check(CLI::Range(0, 80'000));
+  app.add_option("--map-clients", options.map_client_count, "Clients in the map, of which --clients run")
+      ->check(CLI::Range(0, 2'000'000));
+  app.add_option("--sites", options.site_count, "Divide the racks among these sites, and place one copy in each site")
+      ->check(CLI::Range(3U, kRackCount));
+  app.add_flag("--placement-clients", options.has_placement_clients, "Grant the clients only topology and pools")
+      ->needs("--agents");
+  app.add_flag("--status-reports", options.sends_status_reports, "Every daemon reports its disk and its PGs")
+      ->needs("--agents");
+  app.add_option("--fail-site-at", options.site_failure_seconds,
+                 "A site falls silent this many seconds into the load, is fenced and evacuated, and returns")
+      ->check(CLI::NonNegativeNumber)
+      ->needs("--sites", "--agents")
+      ->excludes("--fail-rack-at", "--partition-rack-at", "--identities", "--stalled");
+}
+
 void add_load_options(CLI::App& app, Options& options) {
   app.option_defaults()->group("Load");
   const CLI::Range rate_range(0.0, 1e6);
@@ -66,11 +87,20 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--rate", options.rate, "Commands per second, open loop with Poisson arrivals")->check(rate_range);
   app.add_option("--writers", options.writer_count, "Closed-loop writers, instead of --rate")
       ->check(CLI::Range(0, 10'000));
-  app.add_option("--burst-rate", options.burst_rate, "Commands per second of a second principal")->check(rate_range);
+  app.add_option("--burst-rate", options.burst_rate, "Changes per second of a second principal")->check(rate_range);
+  app.add_option("--burst-at", options.burst_start_seconds, "Start that burst this many seconds into the load")
+      ->needs("--burst-rate")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--burst-duration", options.burst_duration_seconds, "Seconds after which it sends nothing more")
+      ->needs("--burst-at")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--burst-batch", options.burst_batch_size, "Changes in each of its commands")
+      ->needs("--burst-rate")
+      ->check(CLI::Range(1, 1000));
   app.add_option("--reweight-at", options.mass_reweight_seconds,
                  "A second principal reweights every daemon this many seconds into the load")
       ->check(CLI::NonNegativeNumber)
-      ->excludes("--partition-rack-at");
+      ->excludes("--partition-rack-at", "--fail-site-at");
   app.add_option("--duration", options.duration_seconds, "Seconds of load")->check(CLI::Range(0.01, 1e6));
   app.add_flag("--interactive", options.is_interactive, "Take commands from standard input, whose end ends the load");
   app.add_option("--malformed-percent", options.mix.malformed_percent, "Share of malformed commands")
@@ -94,12 +124,18 @@ void validate_options(const Options& options, bool is_joining) {
   if (options.rack_partition_seconds && options.daemon_count < 2 * kRackCount) {
     throw std::invalid_argument(fmt::format("--partition-rack-at needs at least {} --daemons", 2 * kRackCount));
   }
+  if ((options.site_failure_seconds || options.failed_rack_count > 1) && options.daemon_count < kRackCount) {
+    throw std::invalid_argument(
+        fmt::format("--fail-site-at and --failed-racks need at least {} --daemons", kRackCount));
+  }
   if (options.rack_failure_seconds && options.mass_reweight_seconds > options.rack_failure_seconds) {
     throw std::invalid_argument("--reweight-at must not exceed --fail-rack-at");
   }
-  for (const auto& [name, seconds] : {std::pair{"--fail-rack-at", options.rack_failure_seconds},
-                                      std::pair{"--partition-rack-at", options.rack_partition_seconds},
-                                      std::pair{"--reweight-at", options.mass_reweight_seconds}}) {
+  for (const auto& [name, seconds] :
+       {std::pair{"--fail-rack-at", options.rack_failure_seconds},
+        std::pair{"--partition-rack-at", options.rack_partition_seconds},
+        std::pair{"--fail-site-at", options.site_failure_seconds}, std::pair{"--burst-at", options.burst_start_seconds},
+        std::pair{"--reweight-at", options.mass_reweight_seconds}}) {
     if (seconds > options.duration_seconds) {
       throw std::invalid_argument(fmt::format("{} {} exceeds --duration {}", name, *seconds, options.duration_seconds));
     }
@@ -155,6 +191,7 @@ int run_program(int argument_count, char** arguments) {
       ->excludes("--listen");
   app.add_option("--subscriber-process", options.scratch_directory)->group("");
   app.add_flag("--joined", options.has_joined)->group("");
+  add_cell_options(app, options);
   add_load_options(app, options);
   try {
     app.parse(argument_count, arguments);

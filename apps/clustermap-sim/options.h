@@ -37,6 +37,11 @@ struct Options {
   uint32_t client_count = 2000;
   uint32_t max_identity_count = UINT32_MAX;  // Further clients are instances of the same identities.
   uint32_t map_scale = 1;
+  uint32_t map_daemon_count = 0;  // The map has at least these, whether or not they connect.
+  uint32_t map_client_count = 0;
+  uint32_t site_count = 0;
+  bool has_placement_clients = false;
+  bool sends_status_reports = false;
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
   bool uses_agents = false;
@@ -47,12 +52,17 @@ struct Options {
   bool is_load_only = false;
   double rate = 200;
   double burst_rate = 0;
+  std::optional<double> burst_start_seconds;  // Without it, the burst lasts as long as the load.
+  double burst_duration_seconds = 10;
+  uint32_t burst_batch_size = 1;
   uint32_t writer_count = 0;
   CommandMix mix;
   double duration_seconds = 60;
   bool is_interactive = false;
   double timeout_seconds = 60;
   std::optional<double> rack_failure_seconds;
+  uint32_t failed_rack_count = 1;
+  std::optional<double> site_failure_seconds;
   std::optional<double> rack_partition_seconds;
   std::optional<double> mass_reweight_seconds;
   uint64_t seed = 1;

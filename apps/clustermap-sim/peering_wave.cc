@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "clustermap-sim/pool_placements.h"
 #include "clustermap-sim/reference_map.h"
 #include "map/acting_requests.h"
 #include "map/alive_epochs.h"
@@ -12,23 +13,6 @@ namespace {
 
 // A request also ends with an interval that is too short for this class to see.
 constexpr TimeNs kDecisionInterval = 2'000'000'000;
-
-// The reference map's pools have no device class.
-class PoolPlacements {
- public:
-  explicit PoolPlacements(const RecordReader& records) : records_(records), topology_(records, "") {}
-
-  const fb::Pool& get_pool(PoolId pool_id) const {
-    return *map::find_decoded<fb::Pool>(records_, map::make_pool_key(pool_id));
-  }
-  map::Placement locate_pg(PoolId pool_id, uint32_t pg) const {
-    return *map::locate_pg(records_, topology_, get_pool(pool_id), pg);
-  }
-
- private:
-  const RecordReader& records_;
-  map::Topology topology_;
-};
 
 }  // namespace
 

@@ -155,10 +155,23 @@ void ProcessPool::start_daemons(Assignment assignment) {
   assignment.machine_count = machines_.size();
   for (; assignment.machine_index < machines_.size(); ++assignment.machine_index)
     assign_processes(machines_[assignment.machine_index]);
-  if (!machines_.empty()) return;
-  std::vector<const Process*> processes;
-  for (const Process& process : processes_) processes.push_back(&process);
-  assign_processes(processes);
+  if (machines_.empty()) {
+    std::vector<const Process*> processes;
+    for (const Process& process : processes_) processes.push_back(&process);
+    assign_processes(processes);
+  }
+  const std::vector<nlohmann::json> daemon_ids = call_processes(ControlOperation::kListDaemons);
+  for (size_t index = 0; Process & process : processes_) daemon_ids[index++].get_to(process.daemon_ids);
+}
+
+void ProcessPool::call_daemon_processes(
+    ControlOperation operation, const std::function<nlohmann::json(const std::vector<DaemonId>&)>& make_argument) {
+  for (const Process& process : processes_) {
+    if (!process.daemon_ids.empty()) send_request(process.channel, operation, make_argument(process.daemon_ids));
+  }
+  for (const Process& process : processes_) {
+    if (!process.daemon_ids.empty()) receive_answer(process);
+  }
 }
 
 uint64_t ProcessPool::sum_answers(ControlOperation operation, const nlohmann::json& argument) {
@@ -188,6 +201,7 @@ FleetProgress ProcessPool::get_progress() {
     total.subscriber_count += part.subscriber_count;
     total.current_count += part.current_count;
     total.up_count += part.up_count;
+    total.denied_count += part.denied_count;
     total.min_epoch = std::min(total.min_epoch, part.min_epoch);
     if (!part.last_error.empty()) total.last_error = part.last_error;
   }

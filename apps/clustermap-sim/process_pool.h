@@ -25,6 +25,9 @@ class ProcessPool {
   uint64_t sum_answers(ControlOperation operation, const nlohmann::json& argument = nullptr);
   // Returns the answer of each process.
   std::vector<nlohmann::json> call_processes(ControlOperation operation, const nlohmann::json& argument = nullptr);
+  // Calls only the processes that have daemons, with the argument that `make_argument` returns for their ids.
+  void call_daemon_processes(ControlOperation operation,
+                             const std::function<nlohmann::json(const std::vector<DaemonId>&)>& make_argument);
   FleetProgress get_progress();
   void begin_measurement();
   // Times are converted to this machine's clock.
@@ -43,6 +46,7 @@ class ProcessPool {
     explicit Process(int descriptor) : channel(descriptor) {}
 
     ControlChannel channel;
+    std::vector<DaemonId> daemon_ids;  // Ascending.
     ClockOffset initial_offset;
     ClockOffset final_offset;
   };

@@ -6,6 +6,7 @@
 #include <bit>
 #include <set>
 
+#include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/tombstones.h"
@@ -16,6 +17,8 @@ namespace {
 constexpr size_t kBatchSize = 500;
 // Each relay.add counts the relays.
 constexpr size_t kRelayBatchSize = 20;
+constexpr uint32_t kReferenceDaemonCount = 4000;
+constexpr uint32_t kReferencePgsPerPool = 8192;
 
 class BatchPlan {
  public:
@@ -59,12 +62,17 @@ void remove_surplus_daemons(BatchPlan& plan, const MapSize& size, const RecordRe
 }  // namespace
 
 MapSize compute_map_size(const Options& options) {
-  const uint32_t daemon_count = std::max(options.daemon_count, kMinDaemonCount) * options.map_scale;
+  const uint32_t daemon_count =
+      std::max(std::max(options.daemon_count, kMinDaemonCount) * options.map_scale, options.map_daemon_count);
+  const uint32_t client_count = std::clamp(options.client_count, 1U, options.max_identity_count) * options.map_scale;
   return {.daemon_count = daemon_count,
-          .client_count = std::clamp(options.client_count, 1U, options.max_identity_count) * options.map_scale,
-          .pgs_per_pool = std::bit_ceil(2 * daemon_count),
+          .client_count = std::max(client_count, options.map_client_count),
+          .pgs_per_pool = daemon_count <= kReferenceDaemonCount
+                              ? std::bit_ceil(2 * daemon_count)
+                              : daemon_count * kReferencePgsPerPool / kReferenceDaemonCount,
           .override_count = daemon_count * 5 / 2,
-          .blocklist_count = daemon_count * 5 / 2};
+          .blocklist_count = daemon_count * 5 / 2,
+          .site_count = options.site_count};
 }
 
 PoolIds read_pool_ids(const RecordReader& records) {
@@ -102,6 +110,11 @@ std::string format_override_fields(uint32_t index) {
   return fmt::format(R"("pool":"{}","pg":{})", make_pool_name(index % kPoolCount), index / kPoolCount);
 }
 
+DaemonId choose_override_daemon(const MapSize& size, uint32_t number) {
+  // The last rack and the first may be in one site.
+  return size.site_count > 0 && get_rack_index(number) >= kRackCount - 2 ? number - 2 : number;
+}
+
 std::string format_override_set(uint32_t index, DaemonId first_daemon_id) {
   return fmt::format(R"({{"type":"override.set",{},"daemons":[{},{},{}]}})", format_override_fields(index),
                      first_daemon_id, first_daemon_id + 1, first_daemon_id + 2);
@@ -110,6 +123,11 @@ std::string format_override_set(uint32_t index, DaemonId first_daemon_id) {
 std::string format_client_grant(std::string_view name, std::string_view public_key, uint32_t pool_index) {
   return fmt::format(R"({{"type":"client.grant","name":"{}","public_keys":["{}"],"pools":{{"{}":"rw"}}}})", name,
                      public_key, make_pool_name(pool_index));
+}
+
+std::string format_client_assign(uint32_t client_index, std::string_view instance_id, uint32_t host_index) {
+  return fmt::format(R"({{"type":"client.assign","name":"{}","instance_ids":["{}"],"host":"{}"}})",
+                     make_client_name(client_index), instance_id, make_agent_host_name(host_index));
 }
 
 std::string format_spare_daemon_create(DaemonId id) {
@@ -122,6 +140,26 @@ std::string format_batch(const std::vector<std::string>& bodies) {
   return fmt::format(R"({{"type":"batch","commands":[{}]}})", fmt::join(bodies, ","));
 }
 
+std::vector<std::string> format_batches(std::vector<std::string> bodies) {
+  BatchPlan plan;
+  for (std::string& body : bodies) plan.add_command(std::move(body));
+  return plan.take_batches();
+}
+
+std::vector<std::string> plan_sites(const MapSize& size, const std::vector<uint32_t>& hosts) {
+  if (size.site_count == 0) return {};
+  std::set<uint32_t> racks;
+  std::ranges::transform(hosts, std::inserter(racks, racks.end()), get_host_rack);
+  std::vector<std::string> bodies;
+  bodies.reserve(racks.size());
+  for (const uint32_t rack_index : racks) {
+    bodies.push_back(fmt::format(R"({{"type":"rack.move","rack":"{}","site":"{}","force":true}})",
+                                 make_rack_name(rack_index),
+                                 make_site_name(get_rack_site(rack_index, size.site_count))));
+  }
+  return bodies;
+}
+
 std::vector<std::string> plan_pools(const MapSize& size, const RecordReader& records) {
   BatchPlan plan;
   const PoolIds pool_ids = read_pool_ids(records);
@@ -129,7 +167,8 @@ std::vector<std::string> plan_pools(const MapSize& size, const RecordReader& rec
     const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_ids[index]));
     const std::string fields = fmt::format(R"("name":"{}","pg_count":{})", make_pool_name(index), size.pgs_per_pool);
     if (pool == nullptr) {
-      plan.add_command(fmt::format(R"({{"type":"pool.create",{},"size":3,"failure_domain":"rack"}})", fields));
+      plan.add_command(fmt::format(R"({{"type":"pool.create",{},"size":3,"failure_domain":"{}"}})", fields,
+                                   "rack"));
     } else if (pool->pg_count() < size.pgs_per_pool) {
       plan.add_command(fmt::format(R"({{"type":"pool.update",{}}})", fields));
     }
@@ -155,22 +194,42 @@ std::vector<std::string> plan_daemons(const ClusterAccess& access, const MapSize
   return plan.take_batches();
 }
 
-std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSize& size, const RecordReader& records) {
+std::vector<std::string> plan_contents(const ClusterAccess& access, const MapSize& size, bool has_placement_clients,
+                                       const RecordReader& records) {
   BatchPlan plan;
+  const SectionMask sections = has_placement_clients ? kPlacementClientSections : kPublishedSections;
+  const std::string sections_field =
+      fmt::format(R"(,"sections":["topology","pools"{}])", has_placement_clients ? "" : R"(,"access")");
   for (uint32_t index = 0; index < size.client_count; ++index) {
     const std::string name = make_client_name(index);
-    if (records.find_record(map::make_client_key(name))) continue;
-    plan.add_command(format_client_grant(name, access.derive_public_key(name), index % kPoolCount));
+    if (map::get_client_sections(records, name) == sections) continue;
+    std::string body = format_client_grant(name, access.derive_public_key(name), index % kPoolCount);
+    plan.add_command(body.insert(body.size() - 1, sections_field));
   }
   const PoolIds pool_ids = read_pool_ids(records);
   for (uint32_t index = 0; index < size.override_count; ++index) {
     if (records.find_record(make_indexed_override_key(pool_ids, index))) continue;
-    plan.add_command(format_override_set(index, index % (size.daemon_count - 2)));
+    plan.add_command(format_override_set(index, choose_override_daemon(size, index % (size.daemon_count - 2))));
   }
   for (uint32_t index = 0; index < size.blocklist_count; ++index) {
     const BlocklistTarget target = make_blocklist_target(index);
     if (records.find_record(target.key)) continue;
     plan.add_command(fmt::format(R"({{"type":"blocklist.add",{}}})", target.fields));
+  }
+  return plan.take_batches();
+}
+
+std::vector<std::string> plan_assignments(const MapSize& size, std::string_view instance_id,
+                                          const RecordReader& records) {
+  BatchPlan plan;
+  for (uint32_t index = 0; index < size.client_count; ++index) {
+    const std::string name = make_client_name(index);
+    const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(name));
+    if (!instance_id.empty()) {
+      plan.add_command(format_client_assign(index, instance_id, get_client_host(index)));
+    } else if (client != nullptr && client->is_assigned()) {
+      plan.add_command(fmt::format(R"({{"type":"client.unassign","name":"{}"}})", name));
+    }
   }
   return plan.take_batches();
 }

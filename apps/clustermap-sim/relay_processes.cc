@@ -81,6 +81,18 @@ size_t RelayProcesses::count_ready_relays(const std::vector<std::string>& standa
   });
 }
 
+void RelayProcesses::silence_relays(const std::set<std::string>& names) {
+  for (const std::string& name : names) {
+    const auto has_name = [&](const auto& process) { return process.get_plan().description == make_relay_name(name); };
+    const auto process = std::ranges::find_if(processes_, has_name);
+    if (process != processes_.end()) silent_processes_.emplace_back(&*process)->pause_process();
+  }
+}
+
+void RelayProcesses::restart_silent_relays() {
+  for (const ServerProcess* process : std::exchange(silent_processes_, {})) process->kill_process();
+}
+
 void RelayProcesses::restart_exited_relays() {
   if (processes_.empty() || get_time_ns() < next_check_time_) return;
   next_check_time_ = get_time_ns() + ServerProcess::kCheckInterval;

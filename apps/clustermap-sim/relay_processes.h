@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "clustermap-sim/control_protocol.h"
 #include "clustermap-sim/server_process.h"
@@ -22,6 +23,9 @@ class RelayProcesses {
   // Those that have received the map. That of a rack must also be fed by one of `standalone_addresses`, if there are
   // any.
   size_t count_ready_relays(const std::vector<std::string>& standalone_addresses) const;
+  // Pauses those of the relays `names` that run here, so that their connections neither answer nor close.
+  void silence_relays(const std::set<std::string>& names);
+  void restart_silent_relays();
   // Never blocks.
   void restart_exited_relays();
 
@@ -38,6 +42,7 @@ class RelayProcesses {
   net::EventLoop loop_;
   TimeNs next_check_time_ = 0;
   std::list<ServerProcess> processes_;
+  std::vector<const ServerProcess*> silent_processes_;
 };
 
 }  // namespace clustermap::sim

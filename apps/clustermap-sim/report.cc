@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "clustermap-sim/site_failure.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -20,6 +21,7 @@ struct Sample {
   Latency commit;
   Latency propagation;
   Latency undisturbed;
+  Latency daemons;
   Latency fence;
   uint32_t member_mask;
 };
@@ -41,6 +43,7 @@ std::vector<Sample> collect_samples(const RunRecord& run, const Arrivals& arriva
     };
     samples.push_back({command.scheduled_time - run.start_time, command.answer_time - command.scheduled_time,
                        measure_kind(&EpochArrival::live), measure_kind(&EpochArrival::undisturbed),
+                       measure_kind(&EpochArrival::daemons),
                        command.is_fence ? measure_kind(&EpochArrival::daemons) : std::nullopt,
                        command.outcome.member_mask});
   }
@@ -187,6 +190,69 @@ Json summarize_mass_change(const RunRecord& run, MassChange kind) {
   return summarize_durations(std::move(durations));
 }
 
+// The latencies of the commands that were scheduled from `start_time` until `end_time`.
+Json describe_interval(const RunRecord& run, const std::vector<Sample>& samples, TimeNs start_time, TimeNs end_time) {
+  const std::vector<Sample> selected(
+      std::ranges::lower_bound(samples, start_time - run.start_time, {}, &Sample::offset),
+      std::ranges::lower_bound(samples, end_time - run.start_time, {}, &Sample::offset));
+  return {{"commit_ms", summarize_samples(selected, &Sample::commit)},
+          {"daemon_propagation_ms", summarize_samples(selected, &Sample::daemons)},
+          {"propagation_ms", summarize_samples(selected, &Sample::propagation)}};
+}
+
+// Returns the start of the mass change, and the time at which the last subscriber of `subscriber_kind` held all of it.
+std::pair<TimeNs, TimeNs> find_mass_change_interval(const RunRecord& run, MassChange kind,
+                                                    TimeNs EpochArrival::* subscriber_kind) {
+  TimeNs start_time = 0;
+  TimeNs end_time = 0;
+  for (const Command& command : run.commands) {
+    if (command.mass_change != kind) continue;
+    start_time = command.scheduled_time;
+    const Latency latency =
+        measure_arrival(run.measurements.arrivals, command.outcome.epoch, subscriber_kind, start_time);
+    end_time = std::max(end_time, latency ? start_time + *latency : command.answer_time);
+  }
+  return {start_time, end_time};
+}
+
+// The measured load during each event.
+Json describe_phases(const Options& options, const RunRecord& run, const std::vector<Sample>& samples) {
+  Json phases = Json::object();
+  if (options.burst_start_seconds) {
+    const TimeNs start_time = run.start_time + to_nanoseconds(*options.burst_start_seconds);
+    phases["burst"] =
+        describe_interval(run, samples, start_time, start_time + to_nanoseconds(options.burst_duration_seconds));
+  }
+  if (options.site_failure_seconds) {
+    const auto [start_time, end_time] = find_mass_change_interval(run, MassChange::kEvacuation, &EpochArrival::live);
+    phases["site_failure"] =
+        describe_interval(run, samples, run.site.failure_time, std::max(run.site.failure_time, start_time));
+    phases["evacuation"] = describe_interval(run, samples, start_time, end_time);
+    phases["site_return"] = describe_interval(run, samples, run.rack_return_time, run.site.recovery_time);
+  }
+  return phases;
+}
+
+Json describe_site_failure(const RunRecord& run, const LivenessChanges& changes) {
+  if (run.site.instance_id.empty()) return Json::object();
+  const auto measure_mass_change = [&](MassChange kind) {
+    const auto [start_time, end_time] = find_mass_change_interval(run, kind, &EpochArrival::daemons);
+    return to_milliseconds(end_time - start_time);
+  };
+  const Json downs = describe_rack_changes(run, changes.downs, "count", run.site.failure_time);
+  const Json boots = describe_rack_changes(run, changes.boots, "count", run.rack_return_time);
+  return {{"down_count", downs["count"]},
+          {"down_epoch_count", downs["epoch_count"]},
+          {"down_ms", downs["latency_ms"]},
+          {"client_count", run.site.client_count},
+          {"fence_ms", measure_mass_change(MassChange::kSiteFence)},
+          {"evacuation_ms", measure_mass_change(MassChange::kEvacuation)},
+          {"up_count", boots["count"]},
+          {"up_epoch_count", boots["epoch_count"]},
+          {"up_ms", boots["latency_ms"]},
+          {"denied_count", run.site.denied_count}};
+}
+
 // A wave's epochs are those that mark the rack's daemons, or write acting sets or confirmations.
 Json describe_waves(const RunRecord& run, const std::vector<Sample>& samples) {
   Json waves = Json::object();
@@ -249,12 +315,15 @@ Json describe_epochs(const History& history) {
           {"mean_delta_bytes", delta_bytes / std::max<size_t>(history.size() - 1, 1)}};
 }
 
-Violations find_violations(const RunRecord& run, const LivenessChanges& changes) {
+Violations find_violations(const Options& options, const RunRecord& run, const LivenessChanges& changes) {
   Measurements observed{.hashes = run.measurements.hashes, .violations = run.measurements.violations};
   for (const client::VerifiedEpoch& epoch : run.history) record_hash(observed, epoch.state.epoch, epoch.state.hash);
   Violations violations = run.violations;
   check_outcomes(run.commands, run.history.front().state.records, violations);
   check_effects(run.commands, run.history, violations);
+  if (options.site_failure_seconds) {
+    check_evacuation(compute_map_size(options), run.site.instance_id, run.commands, run.history, violations);
+  }
   std::set<DaemonId> failed_ids(run.rack_daemon_ids.begin(), run.rack_daemon_ids.end());
   failed_ids.insert(run.single_daemon_ids.begin(), run.single_daemon_ids.end());
   for (const auto& [id, restart_time] : run.restart_times) failed_ids.insert(id);
@@ -300,6 +369,7 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"poison_mode", run.supports_injection ? "injected" : "substituted"},
       {"commands", count_statuses(run.commands, [](const Command& command) { return !command.is_burst; })},
       {"burst_commands", count_statuses(run.commands, &Command::is_burst)},
+      {"burst_duration_s", options.burst_start_seconds ? options.burst_duration_seconds : options.duration_seconds},
       {"faults",
        count_statuses(run.commands, [](const auto& command) { return command.outcome.error_code == "fault"; })},
       {"unavailable",
@@ -311,17 +381,20 @@ Json build_report(const Options& options, const RunRecord& run) {
       {"commit_ms", summarize_samples(samples, &Sample::commit)},
       {"propagation_ms", summarize_samples(samples, &Sample::propagation)},
       {"undisturbed_propagation_ms", summarize_samples(samples, &Sample::undisturbed)},
+      {"daemon_propagation_ms", summarize_samples(samples, &Sample::daemons)},
       {"fence_ms", summarize_samples(samples, &Sample::fence)},
       {"mass_fence_ms", summarize_mass_change(run, MassChange::kFence)},
       {"mass_reweight_ms", summarize_mass_change(run, MassChange::kReweight)},
       {"rack_failure", describe_rack_failure(run, changes)},
       {"rack_return", describe_rack_changes(run, changes.boots, "up_count", run.rack_return_time)},
+      {"site_failure", describe_site_failure(run, changes)},
+      {"phases", describe_phases(options, run, samples)},
       {"peering", describe_waves(run, samples)},
       {"single_failure_ms", summarize_single_failures(run, changes)},
       {"boot_ms", summarize_boots(run, changes)},
       {"reconnection", describe_reconnection(run)},
       {"epochs", describe_epochs(run.history)},
-      {"violations", find_violations(run, changes)},
+      {"violations", find_violations(options, run, changes)},
       {"rack_relays", {{"relay_count", run.relay_count}, {"rack_fed_agent_count", run.rack_fed_agent_count}}},
       {"machines", summarize_machines(run)},
       {"timeline", build_timeline(samples)},
@@ -340,8 +413,15 @@ std::string format_summary(const Json& report) {
   text += format_latency_row("Fence at every daemon", report["fence_ms"]);
   text += format_latency_row("Mass fence", report["mass_fence_ms"]);
   text += format_latency_row("Mass reweight", report["mass_reweight_ms"]);
-  text += format_count_row("Rack failure", report["rack_failure"]);
-  text += format_count_row("Rack return", report["rack_return"]);
+  if (report["site_failure"].empty()) {
+    text += format_count_row("Rack failure", report["rack_failure"]);
+    text += format_count_row("Rack return", report["rack_return"]);
+  }
+  text += format_count_row("Site failure", report["site_failure"]);
+  for (const auto& [name, phase] : report["phases"].items()) {
+    text += format_latency_row("During " + name, phase["propagation_ms"]);
+    text += format_latency_row("  at every daemon", phase["daemon_propagation_ms"]);
+  }
   for (const auto& [name, wave] : report["peering"].items()) {
     Json counts = wave;
     counts.erase("fence_ms");

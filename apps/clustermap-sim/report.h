@@ -18,6 +18,16 @@ struct WaveRecord {
   TimeNs cause_duration = 0;  // The wave's latency starts after it: the time that the failure reports take.
 };
 
+// The failure of a site. Its daemons and its return are recorded like those of a rack.
+struct SiteRecord {
+  std::string instance_id;     // To which every client is assigned at first. Empty if no site fails.
+  size_t client_count = 0;     // That the map assigns to the site.
+  size_t connected_count = 0;  // Those of them that run.
+  size_t denied_count = 0;     // After the return.
+  TimeNs failure_time = 0;
+  TimeNs recovery_time = 0;  // Its daemons are up again, and its instances are denied.
+};
+
 // Everything that one run observed. Times are on the coordinator's clock.
 struct RunRecord {
   uint32_t subscriber_count = 0;
@@ -36,6 +46,7 @@ struct RunRecord {
   std::vector<DaemonId> rack_daemon_ids;             // The failed rack.
   std::vector<DaemonId> single_daemon_ids;           // Daemons that failed one at a time.
   TimeNs rack_return_time = 0;
+  SiteRecord site;
   std::vector<WaveRecord> waves;
   std::map<DaemonId, TimeNs> restart_times;  // Of the daemons that restarted without being reported as failed.
   Violations violations;                     // Conditions that the run waited for in vain.

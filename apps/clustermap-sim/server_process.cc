@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "os/files.h"
 
 namespace clustermap::sim {
@@ -18,12 +20,25 @@ std::filesystem::path find_server_program() {
   return program;
 }
 
+void signal_process_tree(pid_t process_id, int signal_number) {
+  if (process_id < 0) return;
+  // A stopped process starts and reaps no child, so the ids stay valid.
+  kill(process_id, SIGSTOP);
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", process_id));
+  for (pid_t child_id = 0; children >> child_id;) signal_process_tree(child_id, signal_number);
+  kill(process_id, signal_number);
+}
+
 }  // namespace
 
 ServerProcess::ServerProcess(net::EventLoop& loop, Recorder& recorder, Plan plan)
     : loop_(loop), recorder_(recorder), plan_(std::move(plan)), restart_timer_(loop) {
   start_process();
 }
+
+void ServerProcess::pause_process() const { signal_process_tree(process_->get_process_id(), SIGSTOP); }
+
+void ServerProcess::kill_process() const { signal_process_tree(process_->get_process_id(), SIGKILL); }
 
 void ServerProcess::start_process() {
   plan_.before_start();

@@ -26,7 +26,9 @@ class ServerProcess {
   // Throws std::runtime_error.
   ServerProcess(net::EventLoop& loop, Recorder& recorder, Plan plan);
 
-  void kill_process() const { process_->send_signal(SIGKILL); }
+  // These two include its children.
+  void pause_process() const;
+  void kill_process() const;
   const Plan& get_plan() const { return plan_; }
   // HOST:PORT of the relay that has last started to feed it, or an empty string.
   std::string read_feeding_relay() const;

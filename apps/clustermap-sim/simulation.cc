@@ -4,12 +4,15 @@
 
 #include <algorithm>
 #include <iostream>
+#include <ranges>
 
 #include "base/encoding.h"
 #include "base/generation.h"
 #include "clustermap-sim/background_load.h"
 #include "clustermap-sim/peering_wave.h"
 #include "clustermap-sim/process_pool.h"
+#include "clustermap-sim/site_failure.h"
+#include "clustermap-sim/status_reports.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/witnesses.h"
@@ -20,6 +23,8 @@ namespace {
 constexpr size_t kReportsPerDaemon = 3;
 constexpr double kRackReportSeconds = 2;
 constexpr double kRackOutageSeconds = 10;
+constexpr double kSiteOutageSeconds = 15;
+constexpr size_t kEvacuationWriterCount = 4;
 constexpr size_t kPeersPerPartitionedDaemon = 10;
 // Longer than the 10 s after which a daemon of a down rack may boot again.
 constexpr double kRackPartitionSeconds = 25;
@@ -47,6 +52,7 @@ class Simulation {
       load_->start_mass_change(MassChange::kReweight);
     }
     if (options_.rack_failure_seconds) fail_and_restart_rack(*options_.rack_failure_seconds);
+    if (options_.site_failure_seconds) fail_and_restart_site(*options_.site_failure_seconds);
     if (options_.rack_partition_seconds) partition_rack(*options_.rack_partition_seconds);
     if (options_.is_interactive) run_input_commands();
     wait_until([&] { return load_->is_finished(); }, INT64_MAX);
@@ -67,23 +73,34 @@ class Simulation {
     apply_setup_commands({fmt::format(R"({{"type":"client.grant","name":"{}","public_keys":["{}"],"pools":{{}}}})",
                                       kObserverName, access_.derive_public_key(kObserverName))});
     apply_setup_commands(plan_daemons(access_, size, observer_->get_state().records));
+    load_hosts(size);
     // The limit on PG copies depends on the daemon count, and the batches of one plan commit in any order.
     apply_setup_commands(plan_pools(size, observer_->get_state().records));
-    apply_setup_commands(plan_contents(access_, size, observer_->get_state().records));
-    if (options_.uses_agents) {
-      // Stalled subscribers are on the hosts of the clients.
-      const std::vector<uint32_t> hosts =
-          list_hosts(options_.daemon_count, std::max(options_.client_count, std::min(options_.stalled_count, 1U)));
-      run_.agent_count = hosts.size();
-      apply_setup_commands(plan_agents(access_, hosts, options_.uses_rack_relays, observer_->get_state().records));
-      if (options_.uses_rack_relays) create_relays(hosts);
-      apply_setup_commands(plan_relays(relay_addresses_, observer_->get_state().records));
-    }
+    apply_setup_commands(plan_contents(access_, size, options_.has_placement_clients, observer_->get_state().records));
+    if (options_.site_failure_seconds) run_.site.instance_id = generate_instance_id();
+    apply_setup_commands(plan_assignments(size, run_.site.instance_id, observer_->get_state().records));
     if (options_.has_peering) apply_setup_commands({R"({"type":"feature.require","feature":"acting_sets"})"});
     remove_temporary_records();
     run_.supports_injection =
         options_.mix.poison_percent > 0 &&
         submit_commands(access_, {Workload::format_injection_probe()}, timeout_).front().outcome.error_code == "fault";
+  }
+
+  void load_hosts(const MapSize& size) {
+    // Stalled subscribers are on the hosts of the clients.
+    const uint32_t client_count = std::max(options_.client_count, std::min(options_.stalled_count, 1U));
+    const uint32_t map_client_count = options_.site_failure_seconds ? size.client_count : options_.map_client_count;
+    const std::vector<uint32_t> map_hosts = list_hosts(std::max(options_.daemon_count, options_.map_daemon_count),
+                                                       std::max(client_count, map_client_count));
+    if (options_.uses_agents) {
+      const std::vector<uint32_t> hosts = list_hosts(options_.daemon_count, client_count);
+      run_.agent_count = hosts.size();
+      const bool uses_racks = options_.uses_rack_relays || size.site_count > 0;
+      apply_setup_commands(plan_agents(access_, map_hosts, uses_racks, observer_->get_state().records));
+      if (options_.uses_rack_relays) create_relays(hosts);
+      apply_setup_commands(plan_relays(relay_addresses_, observer_->get_state().records));
+    }
+    apply_setup_commands(plan_sites(size, options_.uses_agents ? map_hosts : list_hosts(size.daemon_count, 0)));
   }
 
   void create_relays(const std::vector<uint32_t>& hosts) {
@@ -143,19 +160,44 @@ class Simulation {
                               .max_identity_count = options_.max_identity_count,
                               .stalled_count = options_.stalled_count,
                               .cacheless_count = options_.cacheless_count,
-                              .uses_agents = options_.uses_agents});
+                              .uses_agents = options_.uses_agents,
+                              .has_placement_clients = options_.has_placement_clients,
+                              .site_count = options_.site_failure_seconds ? options_.site_count : 0,
+                              .client_instance_id = run_.site.instance_id});
     wait_for_fleet();
     processes_.call_processes(ControlOperation::kStartClients);
     wait_for_fleet();
     wait_for_witnesses();
+    if (options_.sends_status_reports) start_status_reports();
     if (!options_.uses_rack_relays) return;
     wait_for_count("agents are fed by their rack's relays", run_.agent_count, ControlOperation::kCountRackFedAgents,
                    relay_addresses_.racks);
   }
 
+  // wait_until() then renews them.
+  void start_status_reports() {
+    status_planner_.emplace();
+    expect_progress("every daemon has reported its status", [&] {
+      const RecordSet records = observer_->get_state().records;
+      return std::ranges::all_of(std::views::iota(0U, options_.daemon_count), [&](DaemonId id) {
+        const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+        return daemon->fullness() != fb::Fullness::Unreported;
+      });
+    });
+  }
+
+  void renew_status_reports() {
+    const std::optional<std::vector<PgReport>> reports = status_planner_->poll_reports(observer_->get_state());
+    if (!reports) return;
+    processes_.call_daemon_processes(ControlOperation::kSetPgReports, [&](const std::vector<DaemonId>& ids) {
+      return encode_array(select_pg_reports(*reports, ids));
+    });
+  }
+
   // Without witnesses, a failure report has no proof, and counts only after its target's silence.
   void wait_for_witnesses() {
-    const bool has_failure = options_.rack_failure_seconds || options_.rack_partition_seconds;
+    const bool has_failure =
+        options_.rack_failure_seconds || options_.rack_partition_seconds || options_.site_failure_seconds;
     if (!has_failure || !has_generation(observer_->get_state().records)) return;
     std::set<uint32_t> racks;
     for (DaemonId id = 0; id < options_.daemon_count; ++id) racks.insert(get_rack_index(id));
@@ -184,7 +226,8 @@ class Simulation {
 
   void start_load() {
     const ClusterAccess burst_access{access_.config, encode_hex(access_.derive_secret("burst token"))};
-    if (options_.burst_rate > 0 || options_.mass_reweight_seconds || options_.is_interactive) {
+    if (options_.burst_rate > 0 || options_.mass_reweight_seconds || options_.site_failure_seconds ||
+        options_.is_interactive) {
       apply_setup_commands(
           {fmt::format(R"({{"type":"token.create","name":"sim-burst","role":"operator","token_sha256":"{}"}})",
                        encode_hex(to_view(compute_sha256({burst_access.token}))))});
@@ -205,8 +248,8 @@ class Simulation {
     next_progress_time_ = run_.start_time + to_nanoseconds(1);
   }
 
-  // Divides the daemons into `rack_daemon_ids` and `running_ids_`, and returns the rack's name.
-  std::string choose_rack() {
+  // Divides the daemons into `rack_daemon_ids` and `running_ids_`, and returns the names of the racks.
+  std::string choose_racks() {
     // Prefers daemons that have not failed recently, whose boot flap damping would delay.
     const RecordSet records = observer_->get_state().records;
     running_ids_.resize(options_.daemon_count);
@@ -216,10 +259,14 @@ class Simulation {
       const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
       return daemon == nullptr ? 0 : daemon->recent_down_count();
     });
-    const uint32_t rack_index = get_rack_index(running_ids_.back());
-    for (DaemonId id = rack_index; id < options_.daemon_count; id += kRackCount) run_.rack_daemon_ids.push_back(id);
-    std::erase_if(running_ids_, [&](DaemonId id) { return get_rack_index(id) == rack_index; });
-    return make_rack_name(rack_index);
+    std::vector<std::string> names;
+    while (names.size() < options_.failed_rack_count) {
+      const uint32_t rack_index = get_rack_index(running_ids_.back());
+      for (DaemonId id = rack_index; id < options_.daemon_count; id += kRackCount) run_.rack_daemon_ids.push_back(id);
+      std::erase_if(running_ids_, [&](DaemonId id) { return get_rack_index(id) == rack_index; });
+      names.push_back(make_rack_name(rack_index));
+    }
+    return fmt::to_string(fmt::join(names, "+"));
   }
 
   void run_input_commands() {
@@ -247,7 +294,7 @@ class Simulation {
   }
 
   void fail_and_restart_rack(double failure_seconds) {
-    const std::string rack_name = choose_rack();
+    const std::string rack_name = choose_racks();
     if (options_.has_peering)
       rack_pgs_ = PeeringWave::list_rack_pgs(observer_->get_state().records, run_.rack_daemon_ids);
     wait_for_load_time(failure_seconds);
@@ -268,6 +315,47 @@ class Simulation {
     run_.rack_return_time = get_time_ns();
     restart_daemons(run_.rack_daemon_ids);
     if (options_.has_peering) move_rack_pgs("mark_in", PeeringWave::Cause::kMarkIn);
+  }
+
+  // A caller that runs the members pauses and resumes those of the site at the lines "falls silent" and "returns".
+  void fail_and_restart_site(double failure_seconds) {
+    SiteRecord& site = run_.site;
+    const std::string name = make_site_name(kFailingSite);
+    for (DaemonId id = 0; id < options_.daemon_count; ++id) {
+      (is_in_failing_site(get_daemon_host(id), options_.site_count) ? run_.rack_daemon_ids : running_ids_)
+          .push_back(id);
+    }
+    const std::vector<DaemonId>& ids = run_.rack_daemon_ids;
+    const MapSize size = compute_map_size(options_);
+    std::vector<Command> evacuation = plan_evacuation(size, site.instance_id);
+    FailurePlan plan{.daemon_ids = ids, .reports = choose_reporters(ids, kReportsPerDaemon)};
+    site.client_count = count_failing_clients(size.client_count, size.site_count);
+    site.connected_count = count_failing_clients(options_.client_count, size.site_count);
+
+    wait_for_load_time(failure_seconds);
+    site.failure_time = get_time_ns();
+    fmt::print("Site {} falls silent: {} daemons and {} VMs\n", name, ids.size(), site.client_count);
+    processes_.call_processes(ControlOperation::kSilenceSite, list_failing_relays(relay_addresses_, size.site_count));
+    execute_failure_plan(std::move(plan), ids, kRackReportSeconds);
+    fmt::print("Site {} has {} daemons up, and is fenced with one command\n", name, count_up_daemons(ids));
+    run_mass_change(MassChange::kSiteFence, {make_site_fence()}, 1);
+    fmt::print("Site {} is evacuated: its VMs are assigned elsewhere in {} batches\n", name, evacuation.size());
+    run_mass_change(MassChange::kEvacuation, std::move(evacuation), kEvacuationWriterCount);
+
+    wait_for_load_time(std::min(failure_seconds + kSiteOutageSeconds, options_.duration_seconds));
+    run_.rack_return_time = get_time_ns();
+    fmt::print("Site {} returns, with {} instances that must stay denied\n", name, site.connected_count);
+    processes_.call_processes(ControlOperation::kRestartSite);
+    expect_progress("the site's daemons are up, and its fenced instances are denied", [&] {
+      site.denied_count = processes_.get_progress().denied_count;
+      return count_up_daemons(ids) == ids.size() && site.denied_count == site.connected_count;
+    });
+    site.recovery_time = get_time_ns();
+  }
+
+  void run_mass_change(MassChange kind, std::vector<Command> commands, size_t writer_count) {
+    load_->start_mass_change(kind, std::move(commands), writer_count);
+    wait_until([&] { return !load_->has_open_mass_change(); }, INT64_MAX);
   }
 
   // Sends the command daemon.`verb` for the failed rack, and later ends the backfills that this starts.
@@ -303,9 +391,7 @@ class Simulation {
     for (const PeeringRequest& request : requests) {
       ++(request.pool_id == 0 ? record.confirmation_count : record.acting_request_count);
     }
-    const auto* bytes = reinterpret_cast<const uint8_t*>(requests.data());
-    processes_.call_processes(ControlOperation::kPeer,
-                              nlohmann::json::binary({bytes, bytes + std::span(requests).size_bytes()}));
+    processes_.call_processes(ControlOperation::kPeer, encode_array(requests));
   }
 
   void finish_wave() {
@@ -335,7 +421,7 @@ class Simulation {
 
   // The rack's daemons still reach the service, and each reports the peers that report it.
   void partition_rack(double partition_seconds) {
-    const std::string rack_name = choose_rack();
+    const std::string rack_name = choose_racks();
     const std::vector<DaemonId>& ids = run_.rack_daemon_ids;
     std::vector<FailureReport> reports = choose_reporters(ids, kPeersPerPartitionedDaemon);
     for (const FailureReport& report : std::vector(reports)) reports.push_back({report.target_id, report.reporter_id});
@@ -387,7 +473,12 @@ class Simulation {
     std::ranges::shuffle(plan.reports, random_engine_);
     const TimeNs interval = to_nanoseconds(report_seconds) / std::ssize(plan.reports);
     for (TimeNs index = 0; FailureReport & report : plan.reports) report.time = interval * index++;
-    processes_.call_processes(ControlOperation::kFailDaemons, plan);
+    processes_.call_daemon_processes(ControlOperation::kFailDaemons, [&](const std::vector<DaemonId>& own_ids) {
+      FailurePlan part = plan;
+      std::erase_if(part.reports,
+                    [&](const auto& report) { return !std::ranges::binary_search(own_ids, report.reporter_id); });
+      return part;
+    });
     const TimeNs end_time = get_time_ns() + to_nanoseconds(report_seconds);
     expect_progress("the failed daemons are down",
                     [&] { return get_time_ns() >= end_time && count_up_daemons(ids) == 0; });
@@ -413,6 +504,7 @@ class Simulation {
     }
     expect_progress(fmt::format("epoch {} is published", acknowledged_epoch),
                     [&] { return observer_->get_state().epoch >= acknowledged_epoch; });
+    status_planner_.reset();
     run_.history = observer_->take_history();
     const EpochNumber last_epoch = run_.history.back().state.epoch;
     wait_for_convergence("live", last_epoch);
@@ -455,6 +547,7 @@ class Simulation {
     for (const TimeNs start_time = get_time_ns(); get_time_ns() - start_time < timeout;) {
       std::this_thread::sleep_for(std::chrono::milliseconds(wave_ ? 10 : 50));
       if (wave_) advance_wave();
+      if (status_planner_) renew_status_reports();
       if (get_time_ns() >= next_progress_time_) print_progress();
       if (condition()) return true;
     }
@@ -492,6 +585,7 @@ class Simulation {
   std::optional<BackgroundLoad> load_;
   std::vector<PeeringWave::RackPg> rack_pgs_;
   std::optional<PeeringWave> wave_;
+  std::optional<StatusPlanner> status_planner_;
   RunRecord run_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "client/transport/session.h"
 #include "clustermap-sim/control_protocol.h"
+#include "clustermap/status_report.h"
 
 namespace clustermap::sim {
 
@@ -17,6 +18,8 @@ struct SubscriberState {
   bool is_live = true;  // Counts toward latency. A stalled subscriber or a restarted daemon does not.
   bool is_disturbed = false;
   bool is_current = false;
+  bool is_fenced = false;  // The service must deny it.
+  bool is_denied = false;
 
   bool operator==(const SubscriberState&) const = default;
 };
@@ -95,6 +98,7 @@ class Subscriber {
   virtual void shut_down_daemon() = 0;
   // Only a daemon with an agent can do this.
   virtual void send_peering_request(const PeeringRequest&) { throw std::logic_error("the subscriber cannot peer"); }
+  virtual void report_status(const StatusReport&) { throw std::logic_error("the subscriber cannot report its status"); }
 
  protected:
   Recorder& recorder_;

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 #include <sys/utsname.h>
 
-#include <cstring>
 #include <deque>
 
 #include "clustermap-sim/data_network.h"
 #include "clustermap-sim/deployment.h"
 #include "clustermap-sim/relay_processes.h"
+#include "clustermap-sim/status_reports.h"
 
 namespace clustermap::sim {
 namespace {
@@ -17,6 +17,13 @@ constexpr uint32_t kSubscribersPerCallbackUser = 500;
 // A subscriber process polls its sockets. If it blocked on them, a relay on the same machine would pay for a wakeup per
 // frame, which a remote subscriber does not cost it.
 constexpr TimeNs kPollInterval = 1'000'000;
+
+// Every daemon has one turn in each interval.
+struct DaemonRound {
+  TimeNs interval;
+  TimeNs start_time = get_time_ns();
+  DaemonId next_id = 0;
+};
 
 class SubscriberProcess {
  public:
@@ -31,7 +38,11 @@ class SubscriberProcess {
     if (!deployment_) return;
     deployment_->process_events(is_stalled_);
     start_pending_subscribers();
-    send_due_heartbeats();
+    visit_due_daemons(heartbeat_round_, [this](DaemonId id, Subscriber& daemon) { network_.probe_peers(id, daemon); });
+    visit_due_daemons(status_round_, [this](DaemonId id, Subscriber& daemon) {
+      const std::optional<StatusReport> report = make_status_report(pg_reports_, id);
+      if (report && report->epoch <= daemon.get_state().epoch && daemon.is_daemon_up()) daemon.report_status(*report);
+    });
     send_due_reports();
     send_due_peering_requests();
   }
@@ -83,7 +94,18 @@ class SubscriberProcess {
         withdraw_reports();
         break;
       case ControlOperation::kPeer:
-        queue_peering_requests(argument.get_binary());
+        queue_peering_requests(decode_array<PeeringRequest>(argument));
+        break;
+      case ControlOperation::kListDaemons:
+        return list_daemons();
+      case ControlOperation::kSetPgReports:
+        pg_reports_ = decode_array<PgReport>(argument);
+        break;
+      case ControlOperation::kSilenceSite:
+        silence_site(argument);
+        break;
+      case ControlOperation::kRestartSite:
+        restart_site();
         break;
       case ControlOperation::kStopSubscribers:
         stop_subscribers();
@@ -123,15 +145,29 @@ class SubscriberProcess {
     if (assignment_.machine_count > 0) {
       const uint32_t rack_index = get_host_rack(unit_index);
       if (rack_index % assignment_.machine_count != assignment_.machine_index) return false;
-      const bool is_storage_host = unit_index < kDaemonHostCount;
       unit_index = get_index_in_rack(unit_index) + rack_index / assignment_.machine_count;
-      // A process observes nothing while it kills and restarts a failed rack's storage hosts, so on separate machines
-      // those have a process of their own.
-      if (assignment_.machine_count > 1 && assignment_.process_count > 1) {
-        return assignment_.process_index == (is_storage_host ? 0 : 1 + unit_index % (assignment_.process_count - 1));
-      }
     }
-    return unit_index % assignment_.process_count == assignment_.process_index;
+    return choose_process(get_host(index), unit_index) == assignment_.process_index;
+  }
+
+  // A process observes nothing while it kills and restarts hosts, so those of a failing site have processes of their
+  // own. On separate machines, so do the storage hosts, which a failing rack restarts.
+  uint32_t choose_process(uint32_t host_index, uint32_t unit_index) const {
+    const uint32_t count = assignment_.process_count;
+    const bool has_site_failure = assignment_.site_count > 0;
+    if (count == 1 || (!has_site_failure && assignment_.machine_count <= 1)) return unit_index % count;
+    const uint32_t separate_count = has_site_failure ? std::max(count / assignment_.site_count, 1U) : 1;
+    const bool is_separate =
+        has_site_failure ? is_in_failing_site(host_index, assignment_.site_count) : host_index < kDaemonHostCount;
+    return is_separate ? unit_index % separate_count : separate_count + unit_index % (count - separate_count);
+  }
+
+  std::vector<DaemonId> list_daemons() const {
+    std::vector<DaemonId> ids;
+    for (DaemonId id = 0; id < assignment_.daemon_count; ++id) {
+      if (is_assigned(id)) ids.push_back(id);
+    }
+    return ids;
   }
 
   // Indexes enumerate the daemons, then the clients, then the stalled subscribers, which are instances of one client.
@@ -141,12 +177,22 @@ class SubscriberProcess {
   }
 
   void start_pending_subscribers() {
-    if (pending_indexes_.empty()) return;
-    std::erase_if(starting_indexes_, [this](uint32_t index) { return subscribers_.at(index)->get_state().is_current; });
+    std::erase_if(starting_indexes_, [this](uint32_t index) { return finish_start(index); });
     while (!pending_indexes_.empty() && starting_indexes_.size() < deployment_->get_start_limit()) {
-      start_subscriber(starting_indexes_.emplace_back(pending_indexes_.front()), true);
+      start_subscriber(starting_indexes_.emplace_back(pending_indexes_.front()), !has_site_restarted_);
       pending_indexes_.pop_front();
     }
+  }
+
+  // Returns false while the subscriber is neither current nor denied. Ends one that is denied.
+  bool finish_start(uint32_t index) {
+    const auto entry = subscribers_.find(index);
+    if (entry == subscribers_.end()) return true;
+    const SubscriberState state = entry->second->get_state();
+    if (!state.is_denied) return state.is_current;
+    subscribers_.erase(entry);
+    ++denied_count_;
+    return true;
   }
 
   void start_subscriber(uint32_t index, bool is_first_start) {
@@ -158,24 +204,29 @@ class SubscriberProcess {
     const bool is_live = is_first_start && !is_stalled;
     const uint32_t preceding_callback_count = (number + kSubscribersPerCallbackUser - 2) / kSubscribersPerCallbackUser;
     const uint32_t drop_index = is_daemon ? assignment_.client_count + number : number - preceding_callback_count;
-    subscribers_[index] =
-        deployment_->create_subscriber({.options = {.daemon_id = is_daemon ? std::optional(index) : std::nullopt,
-                                                    .client_name = is_daemon ? "" : name,
-                                                    .instance_id = generate_instance_id(),
-                                                    .private_key = access_.derive_secret(name)},
-                                        .state = {.is_daemon = is_daemon, .is_live = is_live},
-                                        .host_index = get_host(index),
-                                        .is_stalled = is_stalled,
-                                        .uses_callbacks = is_live && number % kSubscribersPerCallbackUser == 1,
-                                        .drops_cache = is_live && drop_index < assignment_.cacheless_count});
+    const bool is_assigned_client = !is_daemon && !assignment_.client_instance_id.empty();
+    const bool takes_placement = !is_daemon && assignment_.has_placement_clients;
+    subscribers_[index] = deployment_->create_subscriber(
+        {.options = {.daemon_id = is_daemon ? std::optional(index) : std::nullopt,
+                     .client_name = is_daemon ? "" : name,
+                     .instance_id = is_assigned_client ? assignment_.client_instance_id : generate_instance_id(),
+                     .private_key = access_.derive_secret(name)},
+         .state = {.is_daemon = is_daemon, .is_live = is_live, .is_fenced = !is_daemon && !is_first_start},
+         .host_index = get_host(index),
+         .is_stalled = is_stalled,
+         .uses_callbacks = is_live && number % kSubscribersPerCallbackUser == 1,
+         .drops_cache = is_live && drop_index < assignment_.cacheless_count,
+         .sections = takes_placement ? kPlacementClientSections : kPublishedSections});
   }
 
   FleetProgress get_progress() const {
     FleetProgress progress{.subscriber_count = static_cast<uint32_t>(pending_indexes_.size()),
+                           .denied_count = denied_count_,
                            .last_error = recorder_.get_last_error()};
     for (const auto& [index, subscriber] : subscribers_) {
       if (is_stalled_ && index >= assignment_.daemon_count + assignment_.client_count) break;
       const SubscriberState state = subscriber->get_state();
+      if (state.is_fenced) continue;
       ++progress.subscriber_count;
       progress.current_count += state.is_current ? 1 : 0;
       progress.up_count += state.is_daemon && subscriber->is_daemon_up() ? 1 : 0;
@@ -205,18 +256,41 @@ class SubscriberProcess {
     }
   }
 
-  // The daemons take turns in the order of their ids, so that a round delays no receipt of an epoch.
-  void send_due_heartbeats() {
-    const TimeNs elapsed_time = std::min(get_time_ns() - heartbeat_round_time_, DataNetwork::kHeartbeatInterval);
-    const auto end_id =
-        static_cast<DaemonId>(elapsed_time * assignment_.daemon_count / DataNetwork::kHeartbeatInterval);
-    for (auto entry = subscribers_.lower_bound(std::exchange(next_heartbeat_id_, end_id));
-         entry != subscribers_.end() && entry->first < end_id; ++entry) {
-      network_.probe_peers(entry->first, *entry->second);
+  // The agents are paused first, so that they report no detachment.
+  void silence_site(const std::set<std::string>& relay_names) {
+    relays_.silence_relays(relay_names);
+    for (const auto& [index, subscriber] : subscribers_) {
+      if (!is_in_failing_site(get_host(index), assignment_.site_count)) continue;
+      deployment_->silence_host(get_host(index));
+      silent_indexes_.push_back(index);
     }
-    if (elapsed_time < DataNetwork::kHeartbeatInterval) return;
-    heartbeat_round_time_ = get_time_ns();
-    next_heartbeat_id_ = 0;
+    for (const uint32_t index : silent_indexes_) subscribers_.erase(index);
+  }
+
+  // The daemons boot as new instances. The clients return as the fenced ones, like VMs that were only cut off.
+  void restart_site() {
+    network_.restart_daemons();
+    relays_.restart_silent_relays();
+    deployment_->restart_silent_hosts();
+    has_site_restarted_ = true;
+    for (const uint32_t index : std::exchange(silent_indexes_, {})) {
+      if (index < assignment_.daemon_count) {
+        start_subscriber(index, false);
+      } else {
+        pending_indexes_.push_back(index);
+      }
+    }
+  }
+
+  // The daemons take turns in the order of their ids, so that a round delays no receipt of an epoch.
+  void visit_due_daemons(DaemonRound& round, const auto& visitor) {
+    const TimeNs elapsed_time = std::min(get_time_ns() - round.start_time, round.interval);
+    const auto end_id = static_cast<DaemonId>(elapsed_time * assignment_.daemon_count / round.interval);
+    for (auto entry = subscribers_.lower_bound(std::exchange(round.next_id, end_id));
+         entry != subscribers_.end() && entry->first < end_id; ++entry) {
+      visitor(entry->first, *entry->second);
+    }
+    if (elapsed_time == round.interval) round = {round.interval};
   }
 
   void send_due_reports() {
@@ -229,9 +303,8 @@ class SubscriberProcess {
     }
   }
 
-  void queue_peering_requests(std::span<const uint8_t> bytes) {
-    for (PeeringRequest request; !bytes.empty(); bytes = bytes.subspan(sizeof request)) {
-      std::memcpy(&request, bytes.data(), sizeof request);
+  void queue_peering_requests(const std::vector<PeeringRequest>& requests) {
+    for (const PeeringRequest& request : requests) {
       if (subscribers_.contains(request.daemon_id)) peering_requests_[request.daemon_id].push_back(request);
     }
   }
@@ -275,8 +348,12 @@ class SubscriberProcess {
   std::vector<uint32_t> starting_indexes_;
   std::vector<DaemonId> failed_daemon_ids_;
   DataNetwork network_;
-  TimeNs heartbeat_round_time_ = get_time_ns();
-  DaemonId next_heartbeat_id_ = 0;
+  DaemonRound heartbeat_round_{DataNetwork::kHeartbeatInterval};
+  DaemonRound status_round_{kStatusReportInterval};
+  std::vector<PgReport> pg_reports_;
+  std::vector<uint32_t> silent_indexes_;
+  bool has_site_restarted_ = false;
+  uint32_t denied_count_ = 0;
   std::deque<FailureReport> pending_reports_;
   std::map<DaemonId, std::deque<PeeringRequest>> peering_requests_;
 };

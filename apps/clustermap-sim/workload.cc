@@ -79,6 +79,10 @@ uint32_t Workload::draw_zipf(uint32_t count) {
   return count == 1 ? 0 : absl::zipf_distribution<uint32_t>(count - 1, kZipfExponent)(random_engine_);
 }
 
+DaemonId Workload::draw_override_daemon() {
+  return choose_override_daemon(size_, draw_uniform(size_.daemon_count - 2));
+}
+
 uint64_t Workload::draw_new_value(const std::string& key, const std::function<uint64_t()>& draw_value) {
   uint64_t& last_value = last_values_.try_emplace(key, UINT64_MAX).first->second;
   // The attempts are bounded because the smallest map permits only one override.
@@ -155,7 +159,7 @@ Command Workload::generate_grant() {
 Command Workload::generate_override() {
   const uint32_t index = draw_zipf(size_.override_count);
   const std::string key = make_indexed_override_key(pool_ids_, index);
-  const DaemonId first_daemon_id = draw_new_value(key, [this] { return draw_uniform(size_.daemon_count - 2); });
+  const DaemonId first_daemon_id = draw_new_value(key, [this] { return draw_override_daemon(); });
   return {.body = format_override_set(index, first_daemon_id), .effects = {{kPut, key, first_daemon_id}}};
 }
 
@@ -176,10 +180,13 @@ Command Workload::generate_quota() {
           .effects = {{kPut, map::make_pool_key(pool_ids_[pool_index]), quota_bytes}}};
 }
 
-Command Workload::generate_batch() {
+Command Workload::generate_batch() { return generate_updates(2 + draw_uniform(4)); }
+
+Command Workload::generate_updates(uint32_t count) {
+  if (count == 1) return generate_update();
   Command batch;
   std::vector<std::string> bodies;
-  for (uint32_t remaining_count = 2 + draw_uniform(4); remaining_count > 0; --remaining_count) {
+  for (uint32_t remaining_count = count; remaining_count > 0; --remaining_count) {
     Command command = generate_update();
     bodies.push_back(std::move(command.body));
     batch.effects.push_back(std::move(command.effects.front()));
@@ -232,7 +239,7 @@ Command Workload::toggle_client() {
 
 Command Workload::toggle_override() {
   const uint32_t index = size_.override_count + draw_zipf(size_.override_count);
-  const DaemonId first_daemon_id = draw_uniform(size_.daemon_count - 2);
+  const DaemonId first_daemon_id = draw_override_daemon();
   return toggle_record({kPut, make_indexed_override_key(pool_ids_, index), first_daemon_id},
                        format_override_set(index, first_daemon_id),
                        fmt::format(R"({{"type":"override.remove",{}}})", format_override_fields(index)));

@@ -21,8 +21,8 @@ class Workload {
   Workload(RecordSet records, MapSize size, CommandMix mix, bool supports_injection, uint64_t seed);
 
   Command generate_command();
-  // Returns a command that overwrites one record, so that it is applied whatever precedes it.
-  Command generate_update();
+  // Returns a command that overwrites `count` records, so that it is applied whatever precedes it.
+  Command generate_updates(uint32_t count);
   // Returns 5,000 fences of targets that no other command names, or one reweight for each daemon.
   std::vector<Command> generate_mass_change(MassChange kind);
 
@@ -34,12 +34,14 @@ class Workload {
  private:
   uint32_t draw_uniform(size_t count);
   uint32_t draw_zipf(uint32_t count);
+  DaemonId draw_override_daemon();
   // Differs from the previous value for `key`: a command that changes nothing makes no epoch, and would count as
   // propagated at once.
   uint64_t draw_new_value(const std::string& key, const std::function<uint64_t()>& draw_value);
   // Returns the addition if the previous command on `key` removed it, and otherwise the removal.
   Command toggle_record(Effect addition, std::string add_body, std::string remove_body);
 
+  Command generate_update();
   Command generate_valid();
   Command generate_malformed();
   Command generate_poison();

@@ -6,6 +6,7 @@ import signal
 import statistics
 import subprocess
 import time
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -43,6 +44,13 @@ class MachineRun:
         self.stack.enter_context(process)
         self.stack.callback(kill_process_group)
         return process
+
+    def log_lines(self, lines: Iterable[str]) -> Iterator[str]:
+        """Appends each line to the log as it is consumed."""
+        for line in lines:
+            with self.log_file.open("a") as log:
+                log.write(line)
+            yield line
 
     def measure_usage(self) -> dict[str, float]:
         """Call it when the load starts. It returns just before its end."""

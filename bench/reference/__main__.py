@@ -4,6 +4,7 @@ import argparse
 import dataclasses
 import json
 import math
+import shlex
 import signal
 import sys
 import tempfile
@@ -12,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from harness import REPOSITORY_DIRECTORY
+from reference.cell_runs import TARGETS, VARIANT_ARGUMENTS, measure_target
 from reference.clustermap_runs import VALID_LOAD_ONLY, measure_load, measure_peering, measure_reference
 from reference.fault_runs import measure_faults
 from reference.faults import list_faults
@@ -31,7 +33,7 @@ SYNC_DELAYS_MS = (2, 10)
 DEFAULT_DURATIONS_S = {
     "propagation": 60, "recovery": 10, "peering": 35, "isolation": 20, "commit": 20, "throughput": 10, "host": 60,
     "slow-disks": 20,
-}
+} | dict.fromkeys(TARGETS, 30)
 
 
 def measure_with_sync_delay(case: Case, delay_ms: int, run: Run) -> Result:
@@ -72,6 +74,11 @@ def list_cases(options: argparse.Namespace) -> dict[str, Case]:
         for delay_ms in SYNC_DELAYS_MS
         for name, case in scenarios["commit"].items()
     }
+    for name, target in TARGETS.items():
+        scenarios[name] = {
+            variant: partial(measure_target, target=target, variant=variant, further_arguments=options.simulator)
+            for variant in VARIANT_ARGUMENTS
+        }
     cases = scenarios[options.scenario]
     if unknown_names := set(options.cases or ()) - set(cases):
         sys.exit(f"--cases: {', '.join(unknown_names)} is not among {', '.join(cases)}")
@@ -131,6 +138,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--etcd-batch-ms", type=int, help="by default the best, which is searched first")
     parser.add_argument("--floor-batch-ms", type=int, default=50, help="default: %(default)s")
     parser.add_argument("--sync-delay-ms", type=int, help="the flush time of each member's disk; needs root")
+    parser.add_argument("--simulator", type=shlex.split, default=[], help="cell, region: options of clustermap-sim")
     parser.add_argument("--setting", action="append", default=[], metavar="ROLE.NAME=INTEGER")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/bench")
     options = parser.parse_args()
@@ -147,6 +155,8 @@ def main() -> int:
     cases = list_cases(options)
     options.output_directory.mkdir(parents=True, exist_ok=True)
     title = f"{options.scenario}, map and fleet for {options.subscribers:,} subscribers"
+    if options.scenario in TARGETS:
+        title = f"{options.scenario}, with its whole map and load, and a sample of its VMs"
     if options.scenario == "propagation" and "etcd" in cases:
         options.etcd_batch_ms = options.etcd_batch_ms or find_best_etcd_interval(options)
         title += f"; etcd with {options.etcd_batch_ms} ms batches"

@@ -57,6 +57,8 @@ def add_report_figures(run: Run, result: Result, report: Any) -> None:
     result.figures["unavailable_commands"] = sum(report["unavailable"].values())
     if report["subscriber_count"]:
         result.figures["fence_p99_ms"] = report["fence_ms"]["p99"]
+        if "daemon_propagation_ms" in report:  # The simulator of release 0.5 lacks it, and the phases.
+            result.figures["daemon_p99_ms"] = report["daemon_propagation_ms"]["p99"]
         result.figures["fence_max_ms"] = report["fence_ms"]["max"]
         result.figures["feed_starts"] = report["reconnection"]["feed_start_count"]
         result.figures["commit_p50_ms"] = report["commit_ms"]["p50"]
@@ -64,12 +66,19 @@ def add_report_figures(run: Run, result: Result, report: Any) -> None:
     if report["agent_count"]:
         result.figures["generations"] = report["generation_count"]
         result.figures["compactions"] = report["compaction_count"]
-    if report["burst_commands"]["applied"]:
-        result.figures["burst_commands_per_s"] = report["burst_commands"]["applied"] / run.duration_s
+    if report["burst_commands"]["applied"] and not report.get("site_failure"):
+        duration_s = report.get("burst_duration_s", run.duration_s)
+        result.figures["burst_commands_per_s"] = report["burst_commands"]["applied"] / duration_s
         result.figures["burst_refused_commands"] = report["burst_commands"]["refused"]
     if report["mass_reweight_ms"]["count"]:
         result.figures["mass_reweight_ms"] = report["mass_reweight_ms"]["max"]
-    if report["rack_failure"]["report_count"]:
+    for name, phase in report.get("phases", {}).items():
+        result.figures[f"{name}_p99_ms"] = phase["propagation_ms"]["p99"]
+        result.figures[f"{name}_daemon_p99_ms"] = phase["daemon_propagation_ms"]["p99"]
+    if site_failure := report.get("site_failure"):
+        result.figures["write_gap_ms"] = report["max_write_gap_ms"]
+        result.figures |= {f"site_{name}": value for name, value in site_failure.items()}
+    elif report["rack_failure"]["report_count"]:
         result.figures["rack_down_epochs"] = report["rack_failure"]["epoch_count"]
         result.figures["rack_down_ms"] = report["rack_failure"]["latency_ms"]
         result.figures["rack_up_epochs"] = report["rack_return"]["epoch_count"]
@@ -82,6 +91,10 @@ def add_report_figures(run: Run, result: Result, report: Any) -> None:
 def measure_load(run: Run, *arguments: object) -> Result:
     with start_cluster(run) as cluster:
         result, _ = run_simulator(run, cluster, list(arguments))
+    return expect_availability(result)
+
+
+def expect_availability(result: Result) -> Result:
     if unavailable_count := result.figures.get("unavailable_commands"):
         result.violations.append(f"{unavailable_count} commands met no quorum or an overload, although nothing failed")
     return result

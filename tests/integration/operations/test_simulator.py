@@ -179,6 +179,20 @@ def test_only_a_partitioned_rack_goes_down_in_a_fleet_with_shared_identities(clu
     assert [cluster.members[0].get(f"/v1/clients/sim-vm-{index}").status for index in (6, 7)] == [200, 404]
 
 
+def test_site_is_fenced_and_evacuated_and_its_instances_stay_denied(create_cluster, start_simulator):
+    cluster = create_cluster(member_count=1)
+    fleet = ("--agents", "--daemons", 20, "--clients", 45, "--map-clients", 1000, "--placement-clients")
+    load = ("--rate", 50, "--duration", 4, "--burst-rate", 100, "--burst-batch", 5, "--burst-at", 0)
+    site = ("--sites", 3, "--status-reports", "--fail-site-at", 1)
+    report = start_simulator(cluster, *fleet, *load, *site).read_report()
+    counts = {name: report["site_failure"][f"{name}_count"] for name in ("down", "up", "client", "denied")}
+    assert counts == {"down": 7, "up": 7, "client": 900, "denied": 45}
+    assert set(report["phases"]) == {"burst", "site_failure", "evacuation", "site_return"}
+    assert report["propagation_ms"]["count"] == report["commands"]["applied"] > 0
+    # The next run removes the assignments.
+    assert start_simulator(cluster, *fleet, "--sites", 3, "--duration", 1).read_report()["subscriber_count"] == 65
+
+
 def test_subscribers_prefer_a_standalone_relay_and_fall_back_to_members(cluster, start_simulator):
     relay = cluster.create_relay("a")
     relay.start()
