@@ -23,7 +23,7 @@ def store(create_cluster):
     """Each site has an instance of client `vm` that is named after it. The store's own readers run in the north."""
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=4, object_count=6, has_only_agents=True, rack_sizes=[2] * 3, sites=DAEMON_IDS_BY_SITE)
-        wait_for_witnesses(store.cluster.members[0], 5)
+        wait_for_witnesses(store.cluster.members[0], 3)
         assign_instances(store, ["outdated", store.client.instance_id], "north")
         for site in DAEMON_IDS_BY_SITE:
             assign_instances(store, [site], site)

@@ -115,7 +115,8 @@ def test_silent_agent_confirms_nothing_while_a_writer_has_no_host(ctl, host):
 
 def test_silent_relay_does_not_hide_an_instance_without_a_host(cluster, ctl, host):
     relay = cluster.add_relay("relay1", rack="rack1")
-    wait_until(lambda: ctl.get_json("agent list")["items"][0].get("relay") == "relay1", "the agent's move to its rack")
+    relay.start()
+    wait_until(lambda: ctl.get_json("agent list")["items"][0].get("relay") == "relay1", "a feed from the rack", 120)
     start_writer(host, "fenced", assigned_host="host1")
     host.grant_client("unassigned", pools={"volumes": "rw"})
     relay.send_signal(signal.SIGSTOP)

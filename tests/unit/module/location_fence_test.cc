@@ -136,6 +136,8 @@ TEST_F(LocationFenceTest, MalformedFenceDeniesEveryInstanceOfItsScope) {
   assign_client("ab", "host-2");
   map.records.put_record(map::make_location_fence_key("host:host-0"), "text");
   EXPECT_EQ(list_admitted_instances(), "b");
+  map.apply_valid_command(make_fence("host", "host-0", "unfence"));
+  EXPECT_EQ(list_admitted_instances(), "ab");
 }
 
 // A cell has 2.5 times the daemons, overrides and blocklist entries of the reference map, and 250,000 VMs on 8,250
@@ -173,8 +175,8 @@ TEST(CellBudgetTest, DefaultBudgetAdmitsTwoVolumesAndAnAssignmentForEachVm) {
   constexpr double kBudgetLowRatio = 0.8;
   EXPECT_LT(estimate_cell(0), kBudgetLowRatio * kDefaultMapBudget.record_count);
   EXPECT_LT(estimate_cell(1), kBudgetLowRatio * kDefaultMapBudget.byte_count);
-  RecordProperty("record_count", fmt::to_string(estimate_cell(0)));
-  RecordProperty("byte_count", fmt::to_string(estimate_cell(1)));
+  RecordProperty("record_count", std::to_string(estimate_cell(0)));
+  RecordProperty("byte_count", std::to_string(estimate_cell(1)));
 }
 
 }  // namespace

@@ -18,7 +18,9 @@ TEST_F(RecordLifetimeTest, RepeatingAnyCommandWritesNothing) {
     TestMap later_map = map;
     later_map.timestamp_ms += 1000;
     ++later_map.epoch;
-    EXPECT_EQ(later_map.apply_command(body, principal).writes_size(), 0) << body;
+    // These extend the fence to the instances that have been assigned since.
+    const bool is_location_fence = body["type"] == "host.fence" || body["type"] == "site.fence";
+    EXPECT_EQ(later_map.apply_command(body, principal).writes_size(), is_location_fence ? 1 : 0) << body;
   }
 }
 
