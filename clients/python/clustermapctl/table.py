@@ -218,6 +218,10 @@ _ACCESS = [
         "session find", "Show whether a member has seen a client instance, now or earlier", "/v1/instances",
         shared.CLIENT, Argument("instance_id", "the instance id"),
     ),
+    _define_read(
+        "location-fence show", "Show whether the fence of a host or a site denies every instance that ran there",
+        "/v1/fence-coverage", Argument("scope", "host:NAME or site:NAME"),
+    ),
     Operation(
         "key generate", "Write a new Ed25519 private key (PKCS #8 PEM) and print its public key", "",
         [Argument("file", "the file to create", metavar="FILE")],

@@ -24,6 +24,7 @@ TARGETS = {
     "/v1/placement": "/v1/placement?pool=volumes&pg=5",
     "/v1/epochs/{epoch}": "/v1/epochs/1",
     "/v1/instances": "/v1/instances?client=vm-1&instance_id=1",
+    "/v1/fence-coverage": "/v1/fence-coverage?scope=host:host7",
     "/v1/safe-to-stop": "/v1/safe-to-stop?daemons=1",
     "/v1/barrier": "/v1/barrier?epoch=1",
     "/v1/reweight": "/v1/reweight?daemons=1&weight=2",
@@ -47,6 +48,9 @@ def member(open_cluster):
         schemas = member.get("/v1/openapi.json").json["components"]["schemas"]
         for name in "OverrideSet BlocklistAdd FlagSet RelayAdd AgentAdd AttributeSet FeatureRequire".split():
             cluster.apply_command(schemas[name]["examples"][0])
+        cluster.apply_command(schemas["HostFence"]["examples"][0])
+        rack = member.get("/v1/daemons/1").json["item"]["rack"]
+        cluster.apply_command({"type": "rack.move", "rack": rack, "site": "east", "force": True})
         assert member.send_request("POST", "/v1/revocations", {"key_sha256": 64 * "0"}).status == 200
         for stage in ("validate", "apply"):
             cluster.resolve_command(schemas["FlagSet"]["examples"][0] | {"inject": {"kind": "throw", "stage": stage}})

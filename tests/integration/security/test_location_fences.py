@@ -74,6 +74,7 @@ def test_fence_denies_attached_and_direct_instances_and_no_later_one(cluster, ct
     elsewhere.wait_for_epoch(result["epoch"])
 
     assert [item["scope"] for item in ctl.get_json("location-fence list")["items"]] == [f"{kind}:{name}"]
+    assert ctl.get_json(f"location-fence show {kind}:{name}")["covered"]
     assert "cannot be undone" in ctl.run_command(f"undo {result['log_index']}", exit_code=2).stderr
     ctl.run_command(f"{kind} unfence {name} --yes")
     host.start_reader(client_name="attached", instance_id="first").wait_until_attached()
