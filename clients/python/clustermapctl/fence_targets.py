@@ -52,7 +52,8 @@ def _describe_gaps(coverage: Any) -> str:
     gaps = [] if coverage["scope_known"] else ["nothing in the map has that name"]
     if instances := coverage["unfenced_instances"]:
         names = ["{instance_id!r} of client {client!r} on {host}".format_map(instance) for instance in instances]
-        gaps.append(f"it misses instances that are not assigned there: {_format_sample(names, coverage['unfenced_count'])}")
+        sample = _format_sample(names, coverage["unfenced_count"])
+        gaps.append(f"it misses instances that are not assigned there: {sample}")
     if not coverage["complete"]:
         sources = [f"host {host}" for host in coverage["unlisted_hosts"]]
         sources += [f"member {member_id}" for member_id in coverage["silent_members"]]

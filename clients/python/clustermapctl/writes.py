@@ -42,7 +42,8 @@ def confirm_commands(invocation: Invocation, commands: Sequence[Any]) -> None:
     targets_by_type = collections.defaultdict(list)
     for command in flatten_commands(commands):
         if consequences.get(command["type"]):
-            targets_by_type[command["type"]].append(str(command.get("name", command.get("id", command.get("host", command.get("site"))))))
+            target = next((command[field] for field in ("name", "id", "host", "site") if field in command), None)
+            targets_by_type[command["type"]].append(str(target))
     descriptions = []
     for command_type, targets in targets_by_type.items():
         descriptions.append(f"{command_type} of {output.format_names(targets)} {consequences[command_type]}")

@@ -37,7 +37,8 @@ def host(cluster):
 
 def move_to_site(host, rack, site):
     agent = {"type": "agent.add", "host": host.agent.host, "public_key": host.agent.public_key, "rack": rack}
-    host.cluster.apply_command({"type": "batch", "commands": [agent, {"type": "rack.move", "rack": rack, "site": site}]})
+    host.cluster.apply_command(agent)
+    host.cluster.apply_command({"type": "rack.move", "rack": rack, "site": site})
 
 
 def start_writer(host, name, instance_id="first", assigned_host=None, **options):
