@@ -180,9 +180,9 @@ bool ConnectionTable::accept_connection() {
 
 void ConnectionTable::queue_handshake(Connection& connection) {
   const std::string client_hello = peek_client_hello(connection.socket.get_descriptor());
-  if (const auto probe = find_relay_probe(client_hello); probe && publisher_.declines_probe(*probe)) {
-    return close_connection(connection);
-  }
+  const auto probe = find_relay_probe(client_hello);
+  if (probe && publisher_.declines_probe(*probe)) return close_connection(connection);
+  connection.is_probe = probe.has_value();
   set_stage(connection, Stage::kQueued);
   queued_.insert(client_hello.find(kDaemonAlpnList) != std::string::npos ? queued_.begin() : queued_.end(), connection);
   watch_descriptor(EPOLL_CTL_MOD, connection.socket.get_descriptor(), EPOLLRDHUP, &connection);

@@ -68,6 +68,9 @@ def restore_cluster(
     cluster.kill_nodes()
     for lost_member in set(cluster.members) - set(kept_members):
         erase_member(lost_member, keeps_side_files=True)
+    if "--pending-entries" not in arguments:
+        # The kill may interrupt any command, including the controller's.
+        arguments += ("--pending-entries", "apply")
     process = run_restore(member or cluster.members[0], *arguments)
     summary = json.loads(process.stdout) | {"warnings": process.stderr}
     cluster.members = [other for other in cluster.members if str(other.id) in summary["members"]]

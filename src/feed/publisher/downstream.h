@@ -51,6 +51,7 @@ struct Downstream {
   DownstreamId id = 0;
   Identity identity;      // The host sets `address`.
   bool is_local = false;  // Set by the host if the peer runs on this machine.
+  bool is_probe = false;  // Set by the host if the ClientHello has a RelayProbe.
   int64_t connected_at_ms = 0;
   std::string cached_hash;
   EpochNumber first_verified_epoch = 0;  // From this epoch on, what it holds is known to be the publisher's.

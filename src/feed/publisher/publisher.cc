@@ -66,8 +66,8 @@ void Publisher::add_downstream(Downstream& downstream) {
 
   pb::RelayEvent event;
   pb::RelayEvent::Greeting& greeting = *event.mutable_greeting();
-  // A subscriber that is ahead sends no hello to a stale relay while it has another, and so would make no claim.
-  greeting.set_stale(is_stale() && !context_.upstream.is_listening());
+  // To a probe, `stale` only says whether a hello is worthwhile, and without a hello the subscriber makes no claim.
+  greeting.set_stale(is_stale() && !(downstream.is_probe && context_.upstream.is_listening()));
   greeting.set_protocol_version(kSubscriberProtocolVersion);
   greeting.set_member_id(context_.upstream.get_member_id());
   greeting.set_epoch(history_.get_newest_epoch());

@@ -34,6 +34,15 @@ def close_imports(ctl):
             ctl.run_command(f"checkpoint close {item['id']}")
 
 
+@pytest.fixture(autouse=True)
+def remove_attributes(ctl):
+    """A scope has at most 256."""
+    yield
+    items = ctl.cluster.members[0].get("/v1/attributes?scope=cluster").json["items"]
+    if removals := [{"type": "attribute.remove", "scope": "cluster", "key": item["key"]} for item in items]:
+        ctl.cluster.apply_command({"type": "batch", "commands": removals})
+
+
 @pytest.fixture
 def prefix(tmp_path):
     """Separates the records of the tests."""

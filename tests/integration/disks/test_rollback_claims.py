@@ -13,6 +13,7 @@ from harness import wait_until
 from harness.agents import Agent, Host
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import is_reached_within
+from harness.relay_connection import RelayConnection
 from harness.releases import OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.replica_connection import (
     create_daemons,
@@ -359,6 +360,12 @@ def test_setting_makes_a_rebooted_member_wait_for_a_further_member(create_cluste
     rollback.check_return_of_holders()
 
 
+def read_greeting(cluster, member):
+    address = ("127.0.0.1", member.subscriber_port)
+    with contextlib.closing(RelayConnection(address, cluster.ca_file, cluster.cluster_id)) as connection:
+        return connection.greeting
+
+
 def test_only_a_reboot_waits_for_the_operator(create_cluster):
     cluster = create_cluster(member_count=3, settings={"replica": {"wait_for_further_member": 1}})
     create_daemons(cluster, [0])
@@ -374,6 +381,8 @@ def test_only_a_reboot_waits_for_the_operator(create_cluster):
     for member in (rebooted, other):
         member.start()
     wait_until(lambda: other.get("/v1/claims").json.get("listening_member_ids") == [rebooted.id], "the listening")
+    for member in (rebooted, other):
+        assert wait_until(lambda: read_greeting(cluster, member), "a greeting").stale
     Clustermapctl(cluster).run_command(f"--member {other.address} member resume --yes")
     create_daemons(cluster, [2])
 
