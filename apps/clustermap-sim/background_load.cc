@@ -99,6 +99,10 @@ CommandSource BackgroundLoad::make_poisson_source(const Schedule& schedule, uint
   return [=, this, engine = std::mt19937_64(seed), offset = schedule.start_offset]() mutable -> std::optional<Command> {
     offset += to_nanoseconds(std::exponential_distribution(schedule.rate)(engine));
     if (start_time_ + offset >= end_time_) return std::nullopt;
+    if (get_time_ns() - start_time_ > offset + timeout_) {
+      has_abandoned_backlog_ = true;
+      return std::nullopt;
+    }
     const TimeNs send_offset = std::max(offset, get_time_ns() - start_time_);
     if (schedule.duration > 0 && send_offset >= schedule.start_offset + schedule.duration) return std::nullopt;
     Command command = generate_command(schedule.burst_batch_size);

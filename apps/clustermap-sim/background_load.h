@@ -27,6 +27,8 @@ class BackgroundLoad {
   // Sends no further command.
   void stop_load() { end_time_ = 0; }
   bool is_finished() const;
+  // True if a schedule has ended early, because its commands were late by more than the timeout before they were sent.
+  bool has_abandoned_backlog() const { return has_abandoned_backlog_; }
   // Waits for every answer. Call it once.
   Commands take_commands();
 
@@ -48,6 +50,7 @@ class BackgroundLoad {
   ClusterAccess burst_access_;
   TimeNs timeout_;
   std::atomic<int> open_mass_change_count_ = 0;
+  std::atomic<bool> has_abandoned_backlog_ = false;
   std::mutex workload_mutex_;
   Workload workload_;
   TimeNs start_time_ = 0;

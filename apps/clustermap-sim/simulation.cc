@@ -56,6 +56,8 @@ class Simulation {
     if (options_.rack_partition_seconds) partition_rack(*options_.rack_partition_seconds);
     if (options_.is_interactive) run_input_commands();
     wait_until([&] { return load_->is_finished(); }, INT64_MAX);
+    if (load_->has_abandoned_backlog())
+      add_violation(run_.violations, "progress", "the load fell behind its schedule by more than --timeout");
     run_.commands = load_->take_commands();
     load_.reset();
     if (options_.rack_failure_seconds) fail_single_daemons();

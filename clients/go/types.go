@@ -2570,11 +2570,15 @@ type Usage struct {
 
 type WaitForBarrierQuery struct {
 	Epoch int64 `json:"epoch"`
-	// The PGs of this pool count. May be repeated. Without `pool` and `client`, all PGs count.
+	// The PGs of this pool count. May be repeated. Without `pool`, `client`, `host` and `site`, all PGs count.
 	Pool []string `json:"pool,omitempty"`
 	// The PGs of each pool count that this client could use in any epoch that an unconfirmed daemon may hold. May be
 	// repeated.
-	Client    []string `json:"client,omitempty"`
+	Client []string `json:"client,omitempty"`
+	// As `client`, for each client with an instance that is assigned to this host. May be repeated.
+	Host []string `json:"host,omitempty"`
+	// As `client`, for each client with an instance that is assigned to this site. May be repeated.
+	Site      []string `json:"site,omitempty"`
 	TimeoutMs *int64   `json:"timeout_ms,omitempty"`
 	// Fail with 503 instead of serving stale data.
 	Consistency *string `json:"consistency,omitempty"`

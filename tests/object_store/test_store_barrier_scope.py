@@ -65,6 +65,19 @@ def test_dead_pg_blocks_only_the_barriers_of_its_pool(store, restarts_member):
         assert wait_for_decided_barrier(store, epoch, scope) == PENDING_PGS, scope
 
 
+def test_dead_pg_blocks_only_the_fences_of_hosts_and_sites_whose_clients_use_it(store):
+    store.apply_command("rack.move", rack="rack3", site="east", force=True)
+    for name, host in (("neighbor", "host7"), ("vm", "compute")):
+        store.apply_command("client.assign", name=name, instance_ids=["fenced"], host=host)
+    kill_acting_set(store)
+    cli = Clustermapctl(store.cluster)
+    cli.run_command("host fence host7 --wait --wait-timeout 60s")
+    epoch = store.apply_command("host.fence", host="compute")
+    cli.run_command(f"barrier {epoch} --site east --wait-timeout 60s")
+    for scope in ("host=compute", "site=east&host=compute", "site=typo"):
+        assert wait_for_decided_barrier(store, epoch, scope) == PENDING_PGS, scope
+
+
 def test_barrier_with_a_mistyped_name_is_not_reached(store):
     kill_acting_set(store)
     epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")

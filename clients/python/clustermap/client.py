@@ -241,18 +241,26 @@ class Client(Transport):
         return bool(self.read_json("/v1/instances", {"client": client, "instance_id": instance_id})["seen"])
 
     def wait_for_barrier(
-        self, epoch: int, timeout_s: float = 10, *, pools: Sequence[str] = (), clients: Sequence[str] = ()
+        self,
+        epoch: int,
+        timeout_s: float = 10,
+        *,
+        pools: Sequence[str] = (),
+        clients: Sequence[str] = (),
+        hosts: Sequence[str] = (),
+        sites: Sequence[str] = (),
     ) -> responses.Barrier:
         """Returns once the daemons enforce `epoch`. Raises BarrierTimeoutError after `timeout_s` (at most 60).
 
         With `pools` or `clients`, only the PGs of those pools count, and of the pools that those clients could use.
+        `hosts` and `sites` stand for the clients that are assigned there.
         """
         parameters = {"epoch": epoch, "timeout_ms": max(1, round(timeout_s * 1000))}
         # A barrier for all pools includes the requested one. It serves if the names exceed the limit of a request's
         # header, or the member has release 0.5.
-        if 0 < len(pools) + len(clients) <= _MAX_BARRIER_NAME_COUNT:
+        scope = {"pool": list(pools), "client": list(clients), "host": list(hosts), "site": list(sites)}
+        if 0 < sum(map(len, scope.values())) <= _MAX_BARRIER_NAME_COUNT:
             try:
-                scope = {"pool": list(pools), "client": list(clients)}
                 return cast(responses.Barrier, self.read_json("/v1/barrier", parameters | scope, timeout_s))
             except RequestError as error:
                 if error.field not in scope or "is unknown" not in error.message:

@@ -93,7 +93,7 @@ def get_tree(invocation: Invocation) -> Any:
 
 def wait_for_barrier(invocation: Invocation) -> Any:
     epoch = invocation.options.epoch or _get_current_epoch(invocation.client)
-    scope = {"pools": invocation.options.pool or (), "clients": invocation.options.client or ()}
+    scope = {f"{name}s": getattr(invocation.options, name) or () for name in ("pool", "client", "host", "site")}
     return invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout, **scope)
 
 

@@ -83,6 +83,8 @@ _OVERVIEW = [
         shared.OPTIONAL_EPOCH, shared.WAIT_TIMEOUT,
         Argument("--pool", "wait for the PGs of this pool, and not of all; repeatable", action="append"),
         Argument("--client", "likewise for the pools that this client could use; repeatable", action="append"),
+        Argument("--host", "likewise for the clients that are assigned to this host; repeatable", action="append"),
+        Argument("--site", "likewise for those of this site; repeatable", action="append"),
         run=reads.wait_for_barrier, render=views.render_barrier,
     ),
     Operation(

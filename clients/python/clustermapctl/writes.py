@@ -19,10 +19,12 @@ from clustermapctl.order_condition import submit_unless_conflict
 from clustermapctl.undo_plan import parse_commands
 
 _TOKEN_BYTE_COUNT = 32
-# By command type: the field that names the only client whose access the command restricts.
-_CLIENT_FIELDS = {"blocklist.add": "client"} | dict.fromkeys(
-    ("client.assign", "client.grant", "client.revoke", "client.set_keys"), "name"
-)
+# By command type: the argument of its barrier, and the field that names all whose access the command restricts.
+_BARRIER_SCOPES = {
+    "blocklist.add": ("clients", "client"),
+    "host.fence": ("hosts", "host"),
+    "site.fence": ("sites", "site"),
+} | dict.fromkeys(("client.assign", "client.grant", "client.revoke", "client.set_keys"), ("clients", "name"))
 
 
 def confirm_action(invocation: Invocation, description: str) -> None:
@@ -86,10 +88,15 @@ def read_recorded_commands(client: Client, result: Any) -> list[Any]:
     return parse_commands(epochs.find_result(client, result["log_index"])) or []
 
 
-def _list_restricted_clients(command: Any) -> list[str]:
+def _find_barrier_scope(command: Any) -> dict[str, list[str]]:
     """Returns no name if `command` may restrict any client, so that its barrier covers every pool."""
-    names = {entry.get(_CLIENT_FIELDS.get(entry["type"])) for entry in flatten_commands([command])}
-    return [] if None in names else sorted(names)
+    names = collections.defaultdict(set)
+    for entry in flatten_commands([command]):
+        argument, field = _BARRIER_SCOPES.get(entry["type"], ("", None))
+        if field not in entry:
+            return {}
+        names[argument].add(entry[field])
+    return {argument: sorted(values) for argument, values in names.items()}
 
 
 def wait_for_enforcement(invocation: Invocation, command: Any, result: Any) -> Any:
@@ -106,8 +113,8 @@ def wait_for_enforcement(invocation: Invocation, command: Any, result: Any) -> A
         result = result | {"unknown_targets": unknown_targets}
         invocation.exit_code = EXIT_UNKNOWN_TARGET
     try:
-        clients = _list_restricted_clients(command)
-        barrier = invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout, clients=clients)
+        scope = _find_barrier_scope(command)
+        barrier = invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout, **scope)
     except RequestError as error:
         # Any other exit code would state that the command had no effect.
         response = result | {"barrier": error.response, "error": error.response["error"]}

@@ -31,6 +31,7 @@ struct GrantHistory::Scan {
 
 void GrantHistory::handle_snapshot(const EpochState& state) {
   records_ = state.records;
+  location_grants_ = LocationGrants(state.epoch);
   first_known_epoch_ = state.epoch;
   first_readable_epoch_ = 1;
   last_epochs_.clear();
@@ -39,8 +40,10 @@ void GrantHistory::handle_snapshot(const EpochState& state) {
 
 void GrantHistory::handle_delta(const EpochState& state, const pb::EpochDelta& delta) {
   for (const pb::Write& write : delta.writes()) {
-    if (write.key().starts_with(map::kClientPrefix))
-      record_write(write, records_.find_record(write.key()), state.epoch);
+    if (!write.key().starts_with(map::kClientPrefix)) continue;
+    const Value previous_value = records_.find_record(write.key());
+    record_write(write, previous_value, state.epoch);
+    location_grants_.record_write(previous_value, get_written_value(write), state.epoch);
   }
   records_ = state.records;
   discard_oldest_grants();
@@ -86,6 +89,20 @@ std::optional<std::set<PoolId>> GrantHistory::find_granted_pools(std::span<const
     if (!is_known_client) return std::nullopt;
   }
   return ids.contains(kAnyPool) ? std::nullopt : std::optional(std::move(ids));
+}
+
+std::optional<std::set<PoolId>> GrantHistory::find_location_pools(std::span<const std::string> scopes,
+                                                                  EpochNumber fence_epoch, EpochNumber first_epoch) {
+  if (first_epoch < first_known_epoch_) return std::nullopt;
+  std::optional<std::set<PoolId>> ids = location_grants_.find_pools(records_, scopes, fence_epoch);
+  if (!ids) return std::nullopt;
+  for (const auto& [grant, last_epoch] : last_epochs_) {
+    if (last_epoch < first_epoch || ids->contains(grant.second)) continue;
+    const std::set<std::string> client_scopes = LocationGrants::list_scopes(records_.find_record(grant.first));
+    if (std::ranges::any_of(scopes, [&](const std::string& scope) { return client_scopes.contains(scope); }))
+      ids->insert(grant.second);
+  }
+  return ids->contains(kAnyPool) ? std::nullopt : ids;
 }
 
 void GrantHistory::extend_to_epoch(EpochNumber first_epoch) {

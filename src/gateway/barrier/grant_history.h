@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "gateway/barrier/location_grants.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::gateway {
@@ -26,6 +27,10 @@ class GrantHistory {
   // unknown, as for a name that may be mistyped.
   std::optional<std::set<PoolId>> find_granted_pools(std::span<const std::string> client_names,
                                                      EpochNumber first_epoch) const;
+  // As find_granted_pools(), for the clients that have had an instance in one of `scopes`, "host:NAME" or "site:NAME",
+  // in `fence_epoch` or later. Also nullopt once one of them has left.
+  std::optional<std::set<PoolId>> find_location_pools(std::span<const std::string> scopes, EpochNumber fence_epoch,
+                                                      EpochNumber first_epoch);
   // Starts to read the epochs back to `first_epoch`, unless they are known, trimmed or too many.
   void extend_to_epoch(EpochNumber first_epoch);
 
@@ -43,6 +48,7 @@ class GrantHistory {
   RequestSender send_request_;
   size_t max_grant_count_;
   RecordSet records_;
+  LocationGrants location_grants_;
   // By the key of a client and a pool: the last epoch with that grant. Complete from `first_known_epoch_` on.
   absl::btree_map<std::pair<std::string, PoolId>, EpochNumber> last_epochs_;
   EpochNumber first_known_epoch_ = 0;

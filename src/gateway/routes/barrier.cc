@@ -105,10 +105,10 @@ class BarrierCollector final : public RelayQueries::Collector {
     pb::ControllerQuery query;
     *query.mutable_peering() = barrier_.make_peering_query(services_.replica.get_state().records);
     const EpochNumber held_epoch = find_min_held_epoch(query.peering());
-    if (const auto pool_ids = scope_.find_pools(services_.grant_history, held_epoch)) {
+    if (const auto pool_ids = scope_.find_pools(services_.grant_history, epoch_, held_epoch)) {
       auto& ids = *query.mutable_peering()->mutable_pool_ids();
       ids.erase(std::remove_if(ids.begin(), ids.end(), [&](PoolId id) { return !pool_ids->contains(id); }), ids.end());
-    } else if (check_->answer && check_->answer->count() > 0 && !scope_.client_names.empty()) {
+    } else if (check_->answer && check_->answer->count() > 0 && scope_.has_clients()) {
       services_.grant_history.extend_to_epoch(held_epoch);
     }
     if (std::string encoded = query.SerializeAsString(); encoded != check_->encoded_query) {
@@ -157,6 +157,12 @@ BarrierScope parse_scope(const RecordReader& records, std::string_view target) {
   BarrierScope scope{.client_names = list_parameter_values(target, "client")};
   for (const std::string& name : scope.client_names) {
     if (!map::is_valid_name(name)) throw_invalid_parameter("client", fmt::format("must be a name, not {:.64?}", name));
+  }
+  for (const std::string kind : {"host", "site"}) {
+    for (const std::string& name : list_parameter_values(target, kind)) {
+      if (!map::is_valid_name(name)) throw_invalid_parameter(kind, fmt::format("must be a name, not {:.64?}", name));
+      scope.locations.push_back(fmt::format("{}:{}", kind, name));
+    }
   }
   const std::vector<std::string> names = list_parameter_values(target, "pool");
   std::set<std::string_view> missing_names(names.begin(), names.end());

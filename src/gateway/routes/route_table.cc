@@ -62,8 +62,8 @@ std::vector<Route> make_routes(Components& parts) {
       {"GET /v1/barrier",
        kPlacement,
        bind_front(handle_barrier, barriers),
-       {"epoch", "timeout_ms", "pool", "client"},
-       {"pool", "client"}},
+       {"epoch", "timeout_ms", "pool", "client", "host", "site"},
+       {"pool", "client", "host", "site"}},
 
       {"GET /v1/status", kStatus, bind_front(handle_get_status, status)},
       {"GET /v1/health", kStatus, bind_front(handle_get_health, status)},

@@ -28,8 +28,14 @@ class GrantHistoryTest : public testing::Test {
     history.handle_delta(state, delta);
   }
 
-  void grant_pools(const std::string& name, const std::set<PoolId>& pool_ids) {
+  void grant_pools(const std::string& name, const std::set<PoolId>& pool_ids, const std::string& host = "") {
     fb::ClientT client;
+    if (!host.empty()) {
+      fb::InstanceLocationT& location = *client.locations.emplace_back(std::make_unique<fb::InstanceLocationT>());
+      location.instance_id = "a";
+      location.host = host;
+      location.site = "east";
+    }
     client.name = name;
     client.public_keys = {0};
     for (const PoolId id : pool_ids) client.grants.emplace_back(id, 3);
@@ -71,6 +77,29 @@ class GrantHistoryTest : public testing::Test {
   uint64_t oldest_epoch = 1;
   GrantHistory history = make_history(1000);
 };
+
+TEST_F(GrantHistoryTest, LocationHasTheCurrentAndWithdrawnPoolsOfItsClientsUntilOneLeaves) {
+  grant_pools("vm", {1});
+  grant_pools("vm", {2}, "h1");
+  grant_pools("neighbor", {3}, "h2");
+  grant_pools("neighbor", {4}, "h2");
+  const EpochNumber fence_epoch = state.epoch;
+  const auto find_location_pools = [&](const std::string& scope, EpochNumber first_epoch) {
+    return history.find_location_pools({&scope, 1}, fence_epoch, first_epoch);
+  };
+  EXPECT_THAT(find_location_pools("host:h1", 1), Optional(ElementsAre(1, 2)));
+  EXPECT_THAT(find_location_pools("host:h1", 2), Optional(ElementsAre(2)));
+  EXPECT_THAT(find_location_pools("site:east", 3), Optional(ElementsAre(2, 3, 4)));
+  EXPECT_EQ(find_location_pools("host:typo", 1), std::nullopt);
+
+  grant_pools("added", {5}, "h1");
+  EXPECT_THAT(find_location_pools("host:h1", 2), Optional(ElementsAre(2, 5)));
+  grant_pools("vm", {2}, "h2");
+  EXPECT_EQ(find_location_pools("host:h1", 2), std::nullopt);
+  EXPECT_THAT(find_location_pools("site:east", fence_epoch), Optional(ElementsAre(2, 4, 5)));
+  history.handle_snapshot(state);
+  EXPECT_EQ(find_location_pools("site:east", state.epoch), std::nullopt);
+}
 
 TEST_F(GrantHistoryTest, IncludesTheGrantsOfAnEarlierClientWithTheSameName) {
   grant_pools("vm", {1, 2});
