@@ -158,6 +158,11 @@ void InputReader::add_cache(const fs::path& directory) {
   if (!fs::is_directory(path))
     throw std::runtime_error(fmt::format("--cache has no cache of this cluster: {} does not exist", path.string()));
   const EpochState state = client::read_cached_epoch(path, kPublishedSections).state;
+  if (state.interest) {
+    throw std::runtime_error(fmt::format(
+        "--cache {} holds a filtered map, which lacks the clients of other hosts; use the cache of a storage host",
+        path.string()));
+  }
   if (state.epoch == 0) {
     throw std::runtime_error(fmt::format(
         "--cache {} holds no readable, intact epoch with all sections; use the cache of a daemon or an agent",

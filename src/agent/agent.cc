@@ -59,7 +59,7 @@ class Agent final : Environment, client::SessionListener {
         options.socket_path.empty() ? client::get_agent_socket_path(config.cluster_id) : options.socket_path;
     server_.emplace(poller_, dispatcher_, socket_path, config.cluster_id, net::SigningKey(key.get_seed()));
     if (cached_epoch && indexer_.try_index_cached_epoch(cached_epoch, state_directory_.get_cache(), get_time())) {
-      dispatcher_.handle_epoch(cached_epoch);
+      dispatcher_.handle_cached_epoch(cached_epoch);
     }
     admission_ = state_directory_.load_admission();
     start_service_if_ready();
@@ -113,6 +113,8 @@ class Agent final : Environment, client::SessionListener {
 
   bool publish_epoch(const feed::VerifiedEpochPtr& epoch) override {
     store_.set_failing(false);
+    if (const InterestPtr& interest = epoch->state.interest; !interest != !store_.get_state().interest)
+      spdlog::info("filter_changed epoch={} is_filtered={}", epoch->state.epoch, interest != nullptr);
     const bool is_new_generation = store_.publish_epoch(indexer_.get_map().get_state().contents);
     if (is_new_generation) log_generation(epoch->delta ? "compaction" : "snapshot");
     return is_new_generation;
@@ -130,6 +132,7 @@ class Agent final : Environment, client::SessionListener {
   void publish_confirmation(feed::TimePoint time) override { store_.set_confirmation_time(time); }
   bool is_connected() const override { return session_->is_connected(); }
   void request_confirmation() override { session_->request_confirmation(); }
+  void request_interest(InterestPtr interest) override { session_->request_interest(std::move(interest)); }
   void request_history(const pb::HistoryQuery& query) override { session_->request_history(query); }
 
   void send_request(pb::SubscriberRequest request) override { session_->send_request(std::move(request)); }
@@ -272,6 +275,7 @@ class Agent final : Environment, client::SessionListener {
     std::map<std::string, double> metrics{
         {"agent_attached_subscribers", static_cast<double>(dispatcher_.get_subscriber_count())},
         {"agent_cache_write_errors", state_directory_.has_write_error() ? 1 : 0}};
+    if (store_.get_state().interest) metrics["agent_filtered"] = 1;
     if (was_sampled_stale_) metrics["agent_stale"] = 1;
     if (metrics == reported_metrics_) return;
     pb::SubscriberRequest request;

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "agent/filtered_access.h"
 #include "base/check.h"
 #include "feed/access_query.h"
+#include "map/keys.h"
 #include "protocol/revocations.h"
 
 namespace clustermap::agent {
@@ -12,6 +14,8 @@ namespace {
 constexpr size_t kRecentHashCount = 1024;
 // A new generation lets the agent forget the readers that have left.
 constexpr size_t kMaxDepartedReaderCount = 1024;
+// The interest is renewed this often, and whenever a subscriber applies or is admitted.
+constexpr feed::Duration kInterestUpdateInterval = std::chrono::seconds(10);
 
 Digest to_digest(std::string_view bytes) {
   Digest digest{};
@@ -44,6 +48,7 @@ void Dispatcher::add_subscriber(SubscriberId id, Application application) {
   pending_admissions_.emplace(id, PendingAdmission{std::move(application), now});
   environment_.request_confirmation();
   environment_.schedule_timer(may_be_admitted ? now : now + kAdmissionDelay);
+  if (epoch_ && epoch_->state.interest) schedule_interest_update();
 }
 
 Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& request) {
@@ -124,7 +129,7 @@ void Dispatcher::set_source_address(const map::IpAddress& address) {
   for (auto& [id, subscriber] : subscribers_) subscriber.reader.set_agent_addresses(source_addresses_);
   const SubscriberIds ids = readers_.list_readers();
   start_generation();
-  reauthorize_subscribers(ids, epoch_->state.records);
+  reauthorize_subscribers(ids, epoch_->state);
   send_all_pending_events();
 }
 
@@ -139,18 +144,24 @@ void Dispatcher::remove_former_addresses() {
 }
 
 void Dispatcher::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
-  const SubscriberIds ids = epoch->delta ? readers_.find_affected_readers(*epoch->delta) : readers_.list_readers();
+  const bool changes_interest =
+      !epoch_ || get_interest_id(epoch->state.interest) != get_interest_id(epoch_->state.interest);
+  const bool repeats_epoch = epoch_ && epoch->state.epoch == epoch_->state.epoch;
+  const SubscriberIds ids =
+      epoch->delta && !changes_interest ? readers_.find_affected_readers(*epoch->delta) : readers_.list_readers();
   const bool may_change_access = !ids.empty();
   if (may_change_access) {
     remove_former_addresses();
-    if (readers_.has_unauthorized_reader(ids, epoch->state.records, host_)) start_generation();
-    reauthorize_subscribers(ids, epoch->state.records);
+    // A departed reader whose records the interest omits counts as unauthorized, because its fence would go unnoticed.
+    const bool starts_filter = epoch->state.interest && !epoch_->state.interest;
+    if (starts_filter || readers_.has_unauthorized_reader(ids, epoch->state.records, host_)) start_generation();
+    reauthorize_subscribers(ids, epoch->state);
   }
   const bool is_new_generation = environment_.publish_epoch(epoch);
   if (is_new_generation) leave_generation();
   epoch_ = epoch;
-  if (!epoch->delta) recent_hashes_.clear();
-  recent_hashes_.push_back(to_digest(epoch->state.hash));
+  if (!epoch->delta && !repeats_epoch) recent_hashes_.clear();
+  if (!repeats_epoch) recent_hashes_.emplace_back(epoch->state.epoch, to_digest(epoch->state.hash));
   if (recent_hashes_.size() > kRecentHashCount) recent_hashes_.pop_front();
 
   const bool has_new_revocations = may_change_revocations(*epoch);
@@ -158,8 +169,47 @@ void Dispatcher::handle_epoch(const feed::VerifiedEpochPtr& epoch) {
     for (auto& [id, subscriber] : subscribers_) subscriber.needs_revocations = lacks_revocations(subscriber.sections);
   }
   if (may_change_access || is_new_generation || has_new_revocations) send_all_pending_events();
-  send_epoch_events();
+  if (!repeats_epoch) send_epoch_events();
+  if (changes_interest && epoch->state.interest) schedule_interest_update();
   if (!pending_admissions_.empty()) decide_applications();
+}
+
+void Dispatcher::handle_cached_epoch(const feed::VerifiedEpochPtr& epoch) {
+  interest_policy_.record_cached_map(epoch->state, environment_.get_time());
+  handle_epoch(epoch);
+}
+
+void Dispatcher::record_activity() {
+  const feed::TimePoint now = environment_.get_time();
+  stall_detector_.record_activity(now);
+  if (now >= interest_update_time_) environment_.schedule_timer(now);
+}
+
+void Dispatcher::schedule_interest_update() {
+  interest_update_time_ = environment_.get_time();
+  environment_.schedule_timer(interest_update_time_);
+}
+
+void Dispatcher::update_interest() {
+  const feed::TimePoint now = environment_.get_time();
+  if (!epoch_ || now < interest_update_time_) return;
+  interest_update_time_ = now + kInterestUpdateInterval;
+  InterestPolicy::Needs needs;
+  for (const auto& [id, subscriber] : subscribers_) {
+    const feed::Identity& identity = subscriber.reader.identity;
+    needs.needs_whole_map |=
+        takes_whole_map(identity, subscriber.sections) || awaits_whole_map(epoch_->state, subscriber.reader, host_);
+    if (!identity.is_daemon()) needs.attached_client_names.push_back(identity.name);
+  }
+  for (const auto& [id, admission] : pending_admissions_) {
+    const Reader& reader = admission.application.reader;
+    if (!reader.identity.is_daemon() && map::is_valid_name(reader.identity.name))
+      needs.applicant_names.push_back(reader.identity.name);
+    needs.needs_whole_map |= awaits_whole_map(epoch_->state, reader, host_);
+  }
+  InterestPtr interest = interest_policy_.choose_interest(needs, epoch_->state, now);
+  if (std::exchange(requested_interest_id_, get_interest_id(interest)) != requested_interest_id_)
+    environment_.request_interest(std::move(interest));
 }
 
 void Dispatcher::handle_confirmation(feed::TimePoint time) {
@@ -232,6 +282,7 @@ void Dispatcher::handle_history_page(const PastEpochQueue::Answer& answer) {
 
 void Dispatcher::handle_timer() {
   decide_applications();
+  update_interest();
   past_epochs_.forward_requests();
   reporter_.handle_timer();
 }
@@ -245,6 +296,11 @@ void Dispatcher::decide_applications() {
     const feed::TimePoint hello_time = entry->second.hello_time;
     Application& application = entry->second.application;
     application.reader.set_agent_addresses(source_addresses_);
+    if (environment_.is_connected() && awaits_records(epoch_->state, application.reader, host_)) {
+      if (requested_interest_id_ == get_interest_id(epoch_->state.interest)) schedule_interest_update();
+      ++entry;
+      continue;
+    }
     // A refusal needs the later barrier: the subscriber may have received a grant or an epoch since its opening.
     const bool is_confirmed = confirmation_time_ >= hello_time ||
                               (confirmation_time_ >= application.opening_time && decide_admission(application, true));
@@ -271,6 +327,7 @@ void Dispatcher::decide_applications() {
         subscribers_[id] = {application.reader, application.connected_at_ms,
                             std::min(application.opening_time, hello_time), *sections, application.has_reliable_mark};
     subscriber.requests_generations = application.requests_generations;
+    schedule_interest_update();
     reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
     send_pending_events(id, subscriber);
   }
@@ -295,7 +352,7 @@ bool Dispatcher::try_await_verdict(SubscriberId id, PendingAdmission& admission)
 }
 
 Result<SectionMask> Dispatcher::decide_admission(const Application& application, bool is_confirmed) const {
-  Result<SectionMask> sections = authorize_reader(epoch_->state.records, application.reader, host_);
+  Result<SectionMask> sections = authorize_reader(epoch_->state, application.reader, host_, kPublishedSections);
   if (!sections && !is_confirmed) {
     return Error{ErrorCode::kUnavailable, fmt::format("the agent's map is stale, and in its epoch {}, {}",
                                                       epoch_->state.epoch, sections.error().message)};
@@ -312,21 +369,22 @@ Status Dispatcher::check_held_epoch(const Application& application, bool is_conf
                  fmt::format("the subscriber holds epoch {}, but the {} newest is {}", application.held_epoch,
                              is_confirmed ? "cluster's" : "stale agent's", epoch)};
   }
-  const uint64_t distance = epoch - application.held_epoch;
-  if (application.held_hash.empty() || distance >= recent_hashes_.size() ||
-      to_view(recent_hashes_[recent_hashes_.size() - 1 - distance]) == application.held_hash) {
+  const auto entry = std::ranges::find(recent_hashes_, application.held_epoch, &std::pair<EpochNumber, Digest>::first);
+  if (application.held_hash.empty() || entry == recent_hashes_.end() ||
+      to_view(entry->second) == application.held_hash) {
     return {};
   }
   return Error{ErrorCode::kHashMismatch,
                fmt::format("the subscriber's hash of epoch {} is not the cluster's", application.held_epoch)};
 }
 
-void Dispatcher::reauthorize_subscribers(const SubscriberIds& ids, const RecordReader& records) {
+void Dispatcher::reauthorize_subscribers(const SubscriberIds& ids, const EpochState& state) {
   for (const SubscriberId id : ids) {
     const auto entry = subscribers_.find(id);
     if (entry == subscribers_.end()) continue;
     Subscriber& subscriber = entry->second;
-    const Result<SectionMask> sections = authorize_reader(records, subscriber.reader, host_);
+    const Result<SectionMask> sections = authorize_reader(state, subscriber.reader, host_, subscriber.sections);
+    if (awaits_whole_map(state, subscriber.reader, host_)) schedule_interest_update();
     if (!sections) {
       const bool is_current =
           confirmation_time_ >= subscriber.opening_time && !feed::is_stale(confirmation_time_, environment_.get_time());
@@ -382,7 +440,7 @@ void Dispatcher::send_pending_events(SubscriberId id, Subscriber& subscriber) {
     // A subscriber that must wait joins the set all the same, so that its fence is noticed.
     readers_.add_reader(id, subscriber.reader, is_sent ? subscriber.sections : 0);
     if (!is_sent) return;
-    CHECK_INVARIANT(static_cast<bool>(authorize_reader(epoch_->state.records, subscriber.reader, host_)));
+    CHECK_INVARIANT(static_cast<bool>(authorize_reader(epoch_->state, subscriber.reader, host_, subscriber.sections)));
     subscriber.needs_generation = false;
     subscriber.offered_epoch = epoch_->state.epoch;
     subscriber.needs_revocations = lacks_revocations(subscriber.sections);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "agent/interest_policy.h"
 #include "agent/past_epoch_queue.h"
 #include "agent/reporter.h"
 #include "feed/notice_age.h"
@@ -23,9 +24,10 @@ struct Application {
 };
 
 // The agent's logic, without I/O: it admits subscribers, publishes epochs, enforces fences and speaks for the daemons.
-// Two invariants hold.
+// Three invariants hold.
 // 1. No reader of a generation can see an epoch that denies it a section that it has mapped.
 // 2. A daemon is reported to hold an epoch only if it has mapped a generation that has that epoch.
+// 3. Every epoch of a generation has the records that decide the access of each of its readers.
 class Dispatcher {
  public:
   // An admission waits this long for a read barrier. If the map is then stale, it is decided on that map and on a
@@ -46,7 +48,9 @@ class Dispatcher {
 
   // The relay. set_source_address() must precede the first add_subscriber().
   void set_source_address(const map::IpAddress& address);
+  // A change of the interest may repeat the previous epoch.
   void handle_epoch(const feed::VerifiedEpochPtr& epoch);
+  void handle_cached_epoch(const feed::VerifiedEpochPtr& epoch);
   void handle_confirmation(feed::TimePoint time);
   void handle_feed_start();
   void handle_verdict(const pb::AccessVerdict& verdict);
@@ -60,7 +64,7 @@ class Dispatcher {
 
   void handle_timer();
   // Call it once per second.
-  void record_activity() { stall_detector_.record_activity(environment_.get_time()); }
+  void record_activity();
 
  private:
   struct PendingAdmission {
@@ -96,12 +100,15 @@ class Dispatcher {
   };
 
   void remove_former_addresses();
+  // The next handle_timer() chooses the interest, because the session may deliver an epoch at once.
+  void schedule_interest_update();
+  void update_interest();
   void decide_applications();
   // Requests the verdict at the first call.
   bool try_await_verdict(SubscriberId id, PendingAdmission& admission);
   Result<SectionMask> decide_admission(const Application& application, bool is_confirmed) const;
   Status check_held_epoch(const Application& application, bool is_confirmed) const;
-  void reauthorize_subscribers(const SubscriberIds& ids, const RecordReader& records);
+  void reauthorize_subscribers(const SubscriberIds& ids, const EpochState& state);
   void start_generation();
   void leave_generation();
   void disconnect_subscriber(SubscriberId id, const Error& reason);
@@ -119,7 +126,10 @@ class Dispatcher {
   std::string credential_;
   std::vector<map::IpAddress> source_addresses_;  // The current one is last.
   feed::VerifiedEpochPtr epoch_;
-  std::deque<Digest> recent_hashes_;  // Of consecutive epochs; the last is that of `epoch_`.
+  std::deque<std::pair<EpochNumber, Digest>> recent_hashes_;  // The last is that of `epoch_`.
+  InterestPolicy interest_policy_{host_};
+  std::optional<uint64_t> requested_interest_id_;
+  feed::TimePoint interest_update_time_;
   feed::TimePoint confirmation_time_ = feed::kNeverConfirmed;
   feed::TimePoint highest_confirmation_time_ = feed::kNeverConfirmed;  // A disconnect does not reset it.
   EpochNumber barrier_epoch_ = 0;

@@ -36,6 +36,7 @@ class Environment {
   // These are the functions of client::Session.
   virtual bool is_connected() const = 0;
   virtual void request_confirmation() = 0;
+  virtual void request_interest(InterestPtr interest) = 0;
   virtual void request_history(const pb::HistoryQuery& query) = 0;
   virtual void send_request(pb::SubscriberRequest request) = 0;
 

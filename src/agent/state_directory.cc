@@ -29,7 +29,7 @@ StateDirectory::StateDirectory(const std::filesystem::path& directory, std::stri
       cache_(directory, os::read_boot_id(), draw_compaction_ratio()) {}
 
 feed::VerifiedEpochPtr StateDirectory::load_epoch() {
-  feed::VerifiedEpochPtr epoch = cache_.load_epoch(kPublishedSections);
+  feed::VerifiedEpochPtr epoch = cache_.load_epoch(kPublishedSections, /*accepts_filtered_map=*/true);
   writer_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
   return epoch;
 }

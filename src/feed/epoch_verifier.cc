@@ -19,8 +19,9 @@ Result<EpochBatch> verify_delta(const VerifiedEpoch& parent, Delta delta) {
 class SnapshotDownload {
  public:
   SnapshotDownload(SectionMask sections, const RecordSet& held, RecordSet::Memory memory)
-      : plain_decoder_(sections, {.memory = memory}) {
-    if (held.get_record_count() > 0) sharing_decoder_.emplace(sections, SnapshotDecoder::Options{.base = held});
+      : plain_decoder_(sections, {.memory = memory, .accepts_interest = true}) {
+    if (held.get_record_count() > 0)
+      sharing_decoder_.emplace(sections, SnapshotDecoder::Options{.base = held, .accepts_interest = true});
   }
 
   Result<VerifiedEpochPtr> add_chunk(const pb::SnapshotChunk& chunk, std::string_view /*payload*/) {

@@ -68,14 +68,14 @@ void Subscriber::handle_partial_frame(LinkId link_id, TimePoint now) { find_link
 void Subscriber::handle_frame(LinkId link_id, std::string_view payload, TimePoint now) {
   SubscriberLink& link = *find_link(link_id);
   link.record_input(now);
-  if (link.may_repeat_epochs() && try_skip_delta(link, find_delta_epoch(payload))) {
+  if (link.may_repeat_epochs() && !is_filtered() && try_skip_delta(link, find_delta_epoch(payload))) {
     // The second copy of what the feeding link has delivered changes nothing else.
     if (&link == feeding_.get() || link.get_announced_epoch() > feeding_->get_received_epoch()) update_state(now);
     return;
   }
   const auto previous_times = get_link_confirmation_times();
   const bool is_steady = &link == feeding_.get() && status_.has_caught_up && !failover_detector_.awaits_epoch();
-  EpochBatch epochs = (&link == feeding_.get() || link.is_mirror()) && epoch_ && link.is_admitted()
+  EpochBatch epochs = (&link == feeding_.get() || link.is_mirror()) && epoch_ && !is_filtered() && link.is_admitted()
                           ? context_.verifier->try_verify_payload(*epoch_, payload)
                           : nullptr;
   bool has_deltas = epochs != nullptr;
@@ -179,6 +179,9 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
     if (is_feeding) advance_confirmation(*event.mutable_confirmation());
     return link.handle_confirmation(event.confirmation(), get_held(), now);
   }
+  if (event.has_range_delta()) return handle_range(link, event.range_delta(), now);
+  if (is_filtered() && (event.has_delta() || event.has_compressed_deltas() || event.has_merged_delta()))
+    return handle_unfiltered_deltas(link, event, payload, now);
   if (link.may_repeat_epochs() && (event.has_delta() || event.has_compressed_deltas()))
     return handle_repeatable_deltas(link, event, payload);
   return is_feeding ? handle_feed_event(event, payload, now) : Status();
@@ -213,8 +216,14 @@ Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view pay
 }
 
 Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now) {
-  if (chunk.chunk_index() == 0)
+  if (chunk.has_interest() != (interest_ != nullptr) || (is_snapshot_abandoned_ && chunk.chunk_index() != 0)) {
+    effects_.emplace_back(effect::SetLinkExpensive{feeding_->get_id(), false});
+    return {};
+  }
+  if (chunk.chunk_index() == 0) {
     verify_chunk_ = context_.verifier->start_snapshot(hello_.sections(), get_held().records, payload);
+    is_snapshot_abandoned_ = false;
+  }
   feeding_->handle_chunk(now);
   if (!verify_chunk_) {
     return Error{ErrorCode::kMalformedSnapshot,
@@ -225,7 +234,7 @@ Status Subscriber::handle_chunk(const pb::SnapshotChunk& chunk, std::string_view
   if (!epoch) return epoch.error();
   if (!*epoch) return {};
   verify_chunk_ = nullptr;
-  return install_after_gap(*epoch, now);
+  return stage_epoch(*epoch, now);
 }
 
 // Its base is the last epoch that the feeding link has delivered, which a mirror may have overtaken.
@@ -270,7 +279,9 @@ Status Subscriber::install_after_gap(const VerifiedEpochPtr& epoch, TimePoint no
 }
 
 Status Subscriber::install_epochs(SubscriberLink& link, EpochBatch epochs) {
-  CHECK_INVARIANT(epochs->front()->state.epoch > get_held().epoch);
+  CHECK_INVARIANT(epochs->front()->state.epoch > get_held().epoch ||
+                  (epochs->front()->state.epoch == get_held().epoch &&
+                   get_interest_id(epochs->front()->state.interest) != get_interest_id(get_held().interest)));
   const bool is_feeding = &link == feeding_.get();
   SubscriberLink* other_link = (is_feeding ? standby_ : feeding_).get();
   for (const VerifiedEpochPtr& epoch : *epochs) {
@@ -291,6 +302,7 @@ Status Subscriber::install_epochs(SubscriberLink& link, EpochBatch epochs) {
 
 void Subscriber::start_feed(std::string_view cause, TimePoint now) {
   verify_chunk_ = nullptr;
+  staged_epoch_ = nullptr;
   notice_time_ = now;
   schedule_.record_feed_start(now);
   effects_.emplace_back(effect::ReportFeedStart{{feeding_->get_endpoint(), cause}});
@@ -333,6 +345,7 @@ TimePoint Subscriber::get_next_request_time(const SubscriberLink& link, TimePoin
 
 void Subscriber::update_state(TimePoint now) {
   CHECK_INVARIANT(is_connected() || !standby_);
+  update_interest();
   update_status(now);
   failover_detector_.observe_links(feeding_.get(), has_standby() ? standby_.get() : nullptr, now);
   update_mirror(now);

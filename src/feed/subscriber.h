@@ -48,6 +48,10 @@ class Subscriber {
   void request_confirmation(TimePoint now);
   void request_history(const pb::HistoryQuery& query);
   void send_request(pb::SubscriberRequest request);
+  // For an agent: null requests the whole map. The epochs show when that takes effect, which may deliver the held epoch
+  // again with other records. Without a call, it keeps the kind of map that it has, and starts filtered if the map is
+  // large. A relay of release 0.5 sends the whole map.
+  void request_interest(InterestPtr interest, TimePoint now);
   // Throws std::logic_error unless the identity is a daemon's.
   DaemonNotices& get_notices() const;
   // Makes the daemon's notices due.
@@ -91,6 +95,22 @@ class Subscriber {
   void record_overtaken_epoch(const EpochState& state);
   // Moves a confirmation of an epoch that the mirror has overtaken to the held epoch.
   void advance_confirmation(pb::Confirmation& confirmation) const;
+
+  // Filtered maps, in subscriber_filter.cc.
+  bool is_filtered() const { return epoch_ && epoch_->state.interest; }
+  void prepare_filtered_hello(SubscriberLink& link, const pb::RelayEvent::Greeting& greeting,
+                              pb::SubscriberHello& hello);
+  // Whether the link is filtered exactly if the held map is.
+  bool can_resume_from_held(const SubscriberLink& link) const;
+  void update_interest();
+  void filter_held_map();
+  void send_interest(SubscriberLink& link);
+  Status handle_range(SubscriberLink& link, const pb::RangeDelta& range, TimePoint now);
+  Status handle_unfiltered_deltas(const SubscriberLink& link, pb::RelayEvent& event, std::string_view payload,
+                                  TimePoint now);
+  // Installs an epoch that descends from a snapshot, or keeps it until it has the interest and has reached the held
+  // one.
+  Status stage_epoch(const VerifiedEpochPtr& epoch, TimePoint now);
 
   // Links, in subscriber_failover.cc.
   SubscriberLink* find_link(LinkId link_id) const;
@@ -144,6 +164,10 @@ class Subscriber {
   TimePoint confirmation_time_ = kNeverConfirmed;  // By any link since the last disconnect or snapshot.
   TimePoint barrier_time_ = kNeverConfirmed;       // Of the latest request_confirmation().
   EpochVerifier::ChunkVerifier verify_chunk_;      // During a snapshot.
+  bool is_snapshot_abandoned_ = false;             // The chunks that were sent before `set_interest` may still arrive.
+  std::optional<InterestPtr> requested_interest_;
+  InterestPtr interest_;           // The one that the relays are asked for.
+  VerifiedEpochPtr staged_epoch_;  // See stage_epoch().
   // The numbers and hashes of the latest epochs whose successors came from the mirror.
   std::vector<std::pair<EpochNumber, std::string>> overtaken_epochs_;
   std::map<LinkId, pb::RelayEvent> admission_events_;  // The latest `agent_admission` of each open link.

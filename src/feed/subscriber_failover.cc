@@ -88,6 +88,7 @@ void Subscriber::send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting
   hello.set_standby(&link == standby_.get());
   schedule_.resume_search();
   link.start_hello(hello, greeting, get_held(), now);
+  prepare_filtered_hello(link, greeting, hello);
   *hello.mutable_position() = make_position(get_held());
   effects_.emplace_back(
       effect::SendHello{link.get_id(), std::move(hello), greeting.is_restoring() ? greeting.generation() : ""});
@@ -170,8 +171,11 @@ void Subscriber::switch_to_standby(std::string_view cause, TimePoint now) {
   rebalance_.reset();
   failover_detector_.discard_evidence();
   pb::SubscriberRequest request;
-  request.mutable_start_feed()->set_epoch(get_held().epoch);
-  request.mutable_start_feed()->set_hash(get_held().hash);
+  pb::StartFeed& start = *request.mutable_start_feed();
+  if (can_resume_from_held(*feeding_)) {
+    start.set_epoch(get_held().epoch);
+    start.set_hash(get_held().hash);
+  }
   send_request(std::move(request));
   feeding_->set_mirror(false);
   feeding_->record_received_epoch(get_held().epoch);

@@ -97,9 +97,17 @@ Status SubscriberLink::handle_confirmation(const pb::Confirmation& confirmation,
   if (confirmation.epoch() >= previous_request_epoch_) {
     relay_confirmation_time_ = std::max(relay_confirmation_time_, TimePoint(Duration(confirmation.nonce())) - age);
   }
+  offered_epoch_ = confirmation.epoch();
+  offered_time_ = TimePoint(Duration(confirmation.nonce())) - age;
   const bool matches = freshness_.handle_confirmation(
       {confirmation.nonce(), confirmation.epoch(), confirmation.hash(), age}, held.epoch, held.hash);
   return matches ? Status() : make_mismatch_error(held);
+}
+
+// A relay that stays behind would answer each request in vain.
+void SubscriberLink::repeat_skipped_request(EpochNumber held_epoch) {
+  if (held_epoch <= offered_epoch_) return;
+  if (std::exchange(offered_time_, kNeverConfirmed) > get_confirmation_time() && !is_relay_behind_) expedite_request();
 }
 
 // A permanent standby is asked halfway between the requests to the feeding relay, and each relay as soon as the other

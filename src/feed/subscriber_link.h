@@ -24,6 +24,9 @@ class SubscriberLink {
   TimePoint get_last_input_time() const { return last_input_time_; }
   bool is_relay_stale() const { return is_relay_stale_; }
   bool is_mirror() const { return is_mirror_; }
+  bool can_filter() const { return can_filter_; }
+  // That of the interest which the relay was last told, or 0 for the whole map. Absent while the relay awaits one.
+  std::optional<uint64_t> get_interest_id() const { return interest_id_; }
   // Whether it has been a mirror or has had one beside it, so that it may send an epoch that is held already.
   bool may_repeat_epochs() const { return may_repeat_epochs_; }
   // Of the feeding link: the newest that it has delivered or has started from.
@@ -64,6 +67,10 @@ class SubscriberLink {
   void record_announced_epoch(EpochNumber epoch) { announced_epoch_ = std::max(announced_epoch_, epoch); }
   void permit_repeated_epochs() { may_repeat_epochs_ = true; }
   void set_mirror(bool is_mirror) { is_mirror_ = is_mirror; }
+  void set_can_filter(bool can_filter) { can_filter_ = can_filter; }
+  void set_interest_id(std::optional<uint64_t> id) { interest_id_ = id; }
+  // Makes a request due if the subscriber has passed the epoch of the latest confirmation without holding it.
+  void repeat_skipped_request(EpochNumber held_epoch);
   // Precedes handle_epoch() for a snapshot, which may also have skipped the epoch of a pending confirmation.
   void handle_snapshot() {
     freshness_.handle_snapshot();
@@ -120,6 +127,11 @@ class SubscriberLink {
   TimePoint barrier_request_time_ = kNeverConfirmed;
   uint64_t barrier_nonce_ = 0;                  // Of the unanswered barrier request, or 0.
   std::optional<Duration> relay_clock_offset_;  // A lower bound of the relay's clock minus the local one.
+  bool can_filter_ = false;
+  std::optional<uint64_t> interest_id_ = 0;
+  // The epoch of the latest confirmation, and the time that it would prove.
+  EpochNumber offered_epoch_ = 0;
+  TimePoint offered_time_ = kNeverConfirmed;
   net::Endpoint endpoint_;
 };
 

@@ -17,8 +17,9 @@ constexpr size_t kMaxOvertakenEpochs = 32;
 // A second copy is cheap inside a rack. Elsewhere it would double the load of a member, so it needs a reason.
 void Subscriber::update_mirror(TimePoint now) {
   if (!has_standby() || !epoch_) return;
-  const bool is_enabled = context_.relays.is_rack_relay(standby_->get_endpoint()) || feeding_->is_relay_stale() ||
-                          now >= feeding_->get_silence_time() || failover_detector_.is_feed_overdue(now);
+  const bool is_useful = context_.relays.is_rack_relay(standby_->get_endpoint()) || feeding_->is_relay_stale() ||
+                         now >= feeding_->get_silence_time() || failover_detector_.is_feed_overdue(now);
+  const bool is_enabled = is_useful && can_resume_from_held(*standby_);
   if (is_enabled == standby_->is_mirror()) return;
   standby_->set_mirror(is_enabled);
   // The standby may have failed since its announcement, and only an unanswered request starts a search.

@@ -68,6 +68,7 @@ std::string encode_known_fields(const pb::EpochDelta& message) {
   for (const std::string& digest : message.omitted_digests()) {
     writer.add_bytes(pb::EpochDelta::kOmittedDigestsFieldNumber, digest);
   }
+  if (message.has_base_epoch()) writer.add_uint64(pb::EpochDelta::kBaseEpochFieldNumber, message.base_epoch());
   return bytes;
 }
 
@@ -90,6 +91,12 @@ Delta::Delta(std::string bytes) : bytes_(std::move(bytes)) {
     switch (reader.tag_and_type()) {
       case protozero::tag_and_type(pb::EpochDelta::kEpochFieldNumber, protozero::pbf_wire_type::varint):
         epoch_ = reader.get_uint64();
+        break;
+      case protozero::tag_and_type(pb::EpochDelta::kBaseEpochFieldNumber, protozero::pbf_wire_type::varint):
+        base_epoch_ = reader.get_uint64();
+        break;
+      case make_bytes_tag(pb::EpochDelta::kInterestFieldNumber):
+        interest_ = locate_field(read_bytes(reader));
         break;
       case make_bytes_tag(pb::EpochDelta::kHashFieldNumber):
         hash_ = locate_field(read_bytes(reader));
@@ -117,6 +124,7 @@ std::optional<Delta> Delta::parse_bytes(std::string_view bytes) try {
 pb::EpochDelta Delta::to_message() const {
   pb::EpochDelta message;
   message.set_epoch(epoch_);
+  if (base_epoch_) message.set_base_epoch(*base_epoch_);
   message.set_hash(std::string(get_hash()));
   message.set_parent_hash(std::string(get_parent_hash()));
   for (const auto& [key, value] : get_writes()) add_write(*message.mutable_writes(), key, value);

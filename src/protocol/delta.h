@@ -39,13 +39,21 @@ class Delta {
 
   // Returns nullopt unless `bytes` are an EpochDelta.
   static std::optional<Delta> parse_bytes(std::string_view bytes);
-  // This and to_message() omit `section_digests` and unknown fields.
+  // This and to_message() omit `section_digests`, `interest` and unknown fields.
   Delta(const pb::EpochDelta& message);
 
   const std::string& get_bytes() const { return bytes_; }
   pb::EpochDelta to_message() const;
 
   EpochNumber get_epoch() const { return epoch_; }
+  // The epoch to which it applies.
+  EpochNumber get_base_epoch() const { return base_epoch_.value_or(epoch_ - 1); }
+  // Whether it is of a filtered map, and so may cover any number of epochs.
+  bool is_range() const { return base_epoch_.has_value(); }
+  // The encoded pb::Interest, if that changes.
+  std::optional<std::string_view> get_interest() const {
+    return interest_ ? std::optional(get_field(*interest_)) : std::nullopt;
+  }
   std::string_view get_hash() const { return get_field(hash_); }
   std::string_view get_parent_hash() const { return get_field(parent_hash_); }
   // Empty if there are no more than `index`.
@@ -65,6 +73,8 @@ class Delta {
 
   std::string bytes_;
   EpochNumber epoch_ = 0;
+  std::optional<uint64_t> base_epoch_;
+  std::optional<Field> interest_;
   Field hash_;
   Field parent_hash_;
 };

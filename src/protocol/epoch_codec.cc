@@ -5,6 +5,7 @@
 #include <protozero/exception.hpp>
 
 #include "protocol/compression.h"
+#include "protocol/framing.h"
 #include "protocol/quarantine.h"
 
 namespace clustermap {
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kTargetChunkBytes = 256 << 10;
 // Changing a record costs about this many times as much as appending one.
 constexpr size_t kMinBaseToDifferenceRatio = 4;
+
+constexpr auto kAccessIndex = static_cast<size_t>(Section::kAccess);
 
 using DigestList = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -34,11 +37,15 @@ void set_digests(EpochState& state, const auto& get_omitted_digest) {
     if (!is_omitted(state.sections, index)) continue;
     get_omitted_digest(omitted_count++).copy(state.digests[index].data(), sizeof(Digest));
   }
+  if (!state.interest) return;
+  accumulate_digest(state.digests[kAccessIndex], state.records.get_section_digest(Section::kAccess), 1);
 }
 
 // Returns the state that `header`, an EpochDelta or a SnapshotChunk, claims for `records`.
-EpochState make_state(const auto& header, SectionMask sections, RecordSet records) {
+EpochState make_state(const auto& header, SectionMask sections, RecordSet records, InterestPtr interest = {}) {
   EpochState state{header.epoch(), header.hash(), header.parent_hash(), sections, {}, std::move(records)};
+  if (interest) state.sections = kFilteredSections;
+  state.interest = std::move(interest);
   set_digests(state, [&](int index) {
     return index < header.omitted_digests_size() ? header.omitted_digests(index) : std::string_view();
   });
@@ -79,6 +86,16 @@ void add_write(Writes& writes, std::string_view key, std::optional<std::string_v
   if (value) write.set_value(value->data(), value->size());
 }
 
+pb::Interest encode_interest(const Interest& interest) {
+  pb::Interest message;
+  message.mutable_client_names()->Add(interest.get_client_names().begin(), interest.get_client_names().end());
+  return message;
+}
+
+InterestPtr decode_interest(const pb::Interest& interest) {
+  return std::make_shared<const Interest>(std::vector(interest.client_names().begin(), interest.client_names().end()));
+}
+
 Status apply_delta(EpochState& state, const Delta& delta) {
   EpochState next;
   Status status = derive_epoch(state, delta, next);
@@ -88,15 +105,23 @@ Status apply_delta(EpochState& state, const Delta& delta) {
 
 Status derive_epoch(const EpochState& parent, const Delta& delta, EpochState& next) {
   next.epoch = delta.get_epoch();
-  if (next.epoch != parent.epoch + 1) {
+  if (delta.get_base_epoch() != parent.epoch || next.epoch < parent.epoch ||
+      delta.is_range() != (parent.interest != nullptr)) {
     return Error{ErrorCode::kEpochGap, fmt::format("epoch {} does not follow epoch {}", next.epoch, parent.epoch)};
   }
-  if (delta.get_parent_hash() != parent.hash) {
+  if (!delta.is_range() && delta.get_parent_hash() != parent.hash) {
     return Error{ErrorCode::kHashMismatch,
                  fmt::format("parent_hash of epoch {} is not the hash of epoch {}", next.epoch, parent.epoch)};
   }
   next.hash = delta.get_hash();
-  next.parent_hash = parent.hash;
+  next.parent_hash = delta.get_parent_hash();
+  next.interest = parent.interest;
+  if (const auto encoded = delta.get_interest(); encoded && delta.is_range()) {
+    pb::Interest interest;
+    if (!parse_message(*encoded, interest))
+      return Error{ErrorCode::kMalformed, fmt::format("the interest of epoch {} is malformed", next.epoch)};
+    next.interest = decode_interest(interest);
+  }
   next.sections = parent.sections;
   next.records = parent.records;
   apply_writes(next.records, delta);
@@ -113,6 +138,7 @@ Result<EpochState> verify_records(RecordSet records, SectionMask sections, const
 pb::EpochDelta filter_delta(const pb::EpochDelta& delta, const SectionDigests& digests, SectionMask sections) {
   pb::EpochDelta filtered;
   filtered.set_epoch(delta.epoch());
+  if (delta.has_base_epoch()) filtered.set_base_epoch(delta.base_epoch());
   filtered.set_hash(delta.hash());
   filtered.set_parent_hash(delta.parent_hash());
   for (const pb::Write& write : delta.writes()) {
@@ -126,15 +152,20 @@ pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
   google::protobuf::Arena arena;
   auto& write_set = *google::protobuf::Arena::CreateMessage<pb::WriteSet>(&arena);
   size_t scanned_bytes = 0;
+  const Interest* const interest = state_.interest.get();
   is_done_ = true;
   state_.records.scan_records("", std::string(next_key_), [&](std::string_view key, std::string_view value) {
-    if (scanned_bytes >= kTargetChunkBytes) {
-      next_key_ = key;
+    const bool skips_clients = interest != nullptr && interest->get_client_names().empty() && find_client_name(key);
+    if (skips_clients || scanned_bytes >= kTargetChunkBytes) {
+      next_key_ = skips_clients ? skip_client_records(key) : key;
       is_done_ = false;
       return false;
     }
     scanned_bytes += key.size() + value.size();
-    if (contains_key(sections_, key)) add_write(*write_set.mutable_writes(), key, value);
+    if (interest != nullptr ? !interest->contains_key(key) : !contains_key(sections_, key)) return true;
+    add_write(*write_set.mutable_writes(), key, value);
+    if (interest != nullptr && get_section(key) == Section::kAccess)
+      accumulate_digest(encoded_access_digest_, compute_record_digest(key, value), 1);
     return true;
   });
 
@@ -144,7 +175,13 @@ pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
   chunk.set_parent_hash(state_.parent_hash);
   chunk.set_chunk_index(chunk_index_++);
   chunk.set_is_last(is_done_);
-  add_omitted_digests(state_.digests, sections_, *chunk.mutable_omitted_digests());
+  SectionDigests omitted_digests = state_.digests;
+  if (interest != nullptr) {
+    accumulate_digest(omitted_digests[kAccessIndex], encoded_access_digest_, -1);
+    *chunk.mutable_interest() = is_done_ ? encode_interest(*interest) : pb::Interest();
+  }
+  add_omitted_digests(omitted_digests, interest != nullptr ? kFilteredSections : sections_,
+                      *chunk.mutable_omitted_digests());
   const auto encode = [&] { chunk.set_compressed_records(compress_bytes(write_set.SerializeAsString())); };
   const auto encode_alone = [](const Writes& writes) {
     pb::WriteSet part;
@@ -183,7 +220,9 @@ Result<std::optional<EpochState>> SnapshotDecoder::add_chunk(const pb::SnapshotC
 
   next_chunk_index_ = 0;
   apply_writes(records_, differences_);
-  EpochState state = make_state(chunk, sections_, std::exchange(records_, {}));
+  EpochState state =
+      make_state(chunk, sections_, std::exchange(records_, {}),
+                 options_.accepts_interest && chunk.has_interest() ? decode_interest(chunk.interest()) : nullptr);
   if (const Status status = verify_hash(state); options_.verify_hash && !status) return status.error();
   return {std::move(state)};
 }

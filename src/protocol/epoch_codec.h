@@ -22,8 +22,11 @@ inline std::optional<std::string_view> get_written_value(const pb::Write& write)
   return write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt;
 }
 
-// Advances `state` by one epoch. Leaves it unchanged and returns `epoch_gap` unless `delta` has the next number, or
-// `hash_mismatch` unless its parent hash and its hash match the contents.
+pb::Interest encode_interest(const Interest& interest);
+InterestPtr decode_interest(const pb::Interest& interest);
+
+// Advances `state` by one epoch, or a filtered one by a range. Leaves it unchanged and returns `epoch_gap` unless
+// `delta` starts at its epoch, or `hash_mismatch` unless its parent hash and its hash match the contents.
 Status apply_delta(EpochState& state, const Delta& delta);
 // The same for a copy of `parent` in `next`, which is unspecified after an error.
 Status derive_epoch(const EpochState& parent, const Delta& delta, EpochState& next);
@@ -35,6 +38,7 @@ Result<EpochState> verify_records(RecordSet records, SectionMask sections, const
 pb::EpochDelta filter_delta(const pb::EpochDelta& delta, const SectionDigests& digests, SectionMask sections);
 
 // Encodes `sections` of `state` one chunk at a time, about a millisecond each, so an event loop can interleave work.
+// With `state.interest`, it encodes the filtered map, whatever other records `state` has.
 class SnapshotEncoder {
  public:
   SnapshotEncoder(EpochState state, SectionMask sections) : state_(std::move(state)), sections_(sections) {}
@@ -47,6 +51,7 @@ class SnapshotEncoder {
   EpochState state_;
   SectionMask sections_;
   std::string next_key_;
+  Digest encoded_access_digest_{};  // With an interest.
   uint32_t chunk_index_ = 0;
   bool is_done_ = false;
 };
@@ -59,6 +64,7 @@ class SnapshotDecoder {
     // The result shares the records that these have too, which saves their memory and their hashes. The decoder then
     // also returns `malformed_snapshot` if the keys do not ascend or too many records differ.
     std::optional<RecordSet> base{};
+    bool accepts_interest = false;  // A snapshot that names an interest yields a filtered map, whatever `sections` is.
   };
 
   explicit SnapshotDecoder(SectionMask sections) : sections_(sections) {}

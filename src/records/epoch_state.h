@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/ids.h"
-#include "records/record_set.h"
+#include "records/interest.h"
 
 namespace clustermap {
 
@@ -17,6 +17,9 @@ struct EpochState {
   SectionMask sections = kPublishedSections;
   SectionDigests digests{};  // Of every published section, also those that `sections` omits.
   RecordSet records;
+  // Set if the map is filtered. `sections` is then kFilteredSections, so code that does not know the interest takes the
+  // access section for missing, and never a record that was not fetched for absent.
+  InterestPtr interest{};
 };
 
 SectionDigests get_published_digests(const RecordSet& records);

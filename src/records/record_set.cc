@@ -42,12 +42,19 @@ constexpr std::array<std::string_view, 6> kSectionBoundaries = {"a", "b", "p", "
 
 size_t get_section_index(std::string_view key) { return static_cast<size_t>(get_section(key)); }
 
-Digest compute_digest(std::string_view key, std::string_view value) {
+void account_record(RecordSet::SectionRoot& root, std::string_view key, std::string_view value, int64_t sign) {
+  accumulate_digest(root.digest, compute_record_digest(key, value), sign);
+  root.record_count += sign;
+  root.byte_count += sign * (key.size() + value.size());
+}
+
+}  // namespace
+
+Digest compute_record_digest(std::string_view key, std::string_view value) {
   const auto key_size = static_cast<uint32_t>(key.size());
   return compute_sha256({{reinterpret_cast<const char*>(&key_size), sizeof key_size}, key, value});
 }
 
-// Adds `term`, multiplied by `sign` (1 or -1), to `sum`.
 void accumulate_digest(Digest& sum, const Digest& term, int64_t sign) {
   using Limbs = std::array<uint32_t, 8>;
   auto sum_limbs = std::bit_cast<Limbs>(sum);
@@ -60,14 +67,6 @@ void accumulate_digest(Digest& sum, const Digest& term, int64_t sign) {
   }
   sum = std::bit_cast<Digest>(sum_limbs);
 }
-
-void account_record(RecordSet::SectionRoot& root, std::string_view key, std::string_view value, int64_t sign) {
-  accumulate_digest(root.digest, compute_digest(key, value), sign);
-  root.record_count += sign;
-  root.byte_count += sign * (key.size() + value.size());
-}
-
-}  // namespace
 
 // Makes one change to one section, and holds the lock of its segment meanwhile.
 class RecordSet::SectionEditor {

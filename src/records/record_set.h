@@ -12,6 +12,11 @@
 
 namespace clustermap {
 
+// Adds `term`, multiplied by `sign` (1 or -1), to `sum`, modulo 2^256.
+void accumulate_digest(Digest& sum, const Digest& term, int64_t sign);
+// A record's term in the digest of its section.
+Digest compute_record_digest(std::string_view key, std::string_view value);
+
 // A sorted set of key-value records with one incrementally maintained digest per section.
 // A copy takes constant time and is unaffected by later changes; a change takes logarithmic time.
 // Different threads may use different copies. A change throws std::system_error if the process lacks memory; that copy
@@ -57,6 +62,7 @@ class RecordSet final : public RecordReader {
   size_t get_record_count() const;
   // The sum of the sizes of all keys and values.
   size_t get_byte_count() const;
+  size_t get_section_byte_count(Section section) const { return roots_[static_cast<size_t>(section)].byte_count; }
   // The size of the segments that this set keeps in memory and `other` does not use.
   size_t count_unshared_bytes(const RecordSet& other) const;
   // The sum, modulo 2^256, of SHA-256(key size as uint32 | key | value) over the section. Integers are little-endian.

@@ -48,6 +48,7 @@ Settings load_settings(const NodeConfig& config) {
   publisher.daemon_interval = take_duration("daemon_interval_ms", publisher.daemon_interval.count(), 0, 1000);
   publisher.client_interval =
       take_duration("client_interval_ms", is_standalone ? 50 : publisher.client_interval.count(), 0, 1000);
+  publisher.filtered_interval = take_duration("filtered_interval_ms", publisher.filtered_interval.count(), 0, 80);
   publisher.catch_up_mib_per_second =
       table.take_integer("catch_up_mib_per_second", publisher.catch_up_mib_per_second, 1, 1 << 20);
   settings.max_handshakes = max_handshakes;

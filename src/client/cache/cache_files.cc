@@ -59,7 +59,7 @@ SectionMask detect_snapshot_sections(const Path& directory, SectionMask expected
 CachedEpoch read_cached_epoch(const Path& directory, SectionMask sections) {
   CachedEpoch cached;
   cached.state.sections = sections;
-  SnapshotDecoder decoder(sections);
+  SnapshotDecoder decoder(sections, {.accepts_interest = true});
   cached.snapshot_bytes = read_frames(directory / kSnapshotName, [&](std::string_view payload) {
     pb::SnapshotChunk chunk;
     if (!parse_message(payload, chunk)) return false;

@@ -84,8 +84,9 @@ MapCache::~MapCache() {
   }
 }
 
-VerifiedEpochPtr MapCache::load_epoch(SectionMask sections) {
+VerifiedEpochPtr MapCache::load_epoch(SectionMask sections, bool accepts_filtered_map) {
   auto [state, snapshot_bytes, delta_bytes] = read_cached_epoch(directory_, sections);
+  if (state.interest && !accepts_filtered_map) return nullptr;
   snapshot_bytes_ = snapshot_bytes;
   delta_bytes_ = delta_bytes;
   // A process with more sections wrote these records, and no delta would update the additional ones.
@@ -183,7 +184,9 @@ void MapCache::rewrite_files() { write_epochs(unwritten_epoch_->state.epoch, "",
 
 void MapCache::write_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch) {
   try {
-    if (error_.empty() && !delta_frames.empty()) {
+    // A change of the interest repeats an epoch, whose name a segment of the previous process may have.
+    const bool repeats_segment = !segment_ && last_epoch.state.interest && exists(get_segment_path(first_epoch));
+    if (error_.empty() && !delta_frames.empty() && !repeats_segment) {
       append_deltas(first_epoch, delta_frames);
       const auto max_delta_bytes = static_cast<size_t>(static_cast<double>(snapshot_bytes_) * compaction_ratio_);
       if (pending_snapshot_.valid() || delta_bytes_ < std::max(max_delta_bytes, kMinCompactionBytes)) return;
@@ -239,9 +242,13 @@ void MapCache::collect_snapshot() {
   }
 }
 
+Path MapCache::get_segment_path(EpochNumber first_epoch) const {
+  return directory_ / fmt::format("{}{:020}", kSegmentPrefix, first_epoch);
+}
+
 void MapCache::append_deltas(EpochNumber first_epoch, std::string_view frames) {
   if (!segment_) {
-    const Path path = directory_ / fmt::format("{}{:020}", kSegmentPrefix, first_epoch);
+    const Path path = get_segment_path(first_epoch);
     // The snapshot's thread deletes an obsolete segment of the same name.
     if (pending_snapshot_.valid() && std::filesystem::exists(path)) pending_snapshot_.wait();
     segment_.emplace(path, O_WRONLY | O_CREAT | O_TRUNC, 0600);

@@ -36,7 +36,7 @@ class MapCache {
   ~MapCache();
 
   // Returns the newest intact epoch, or nullptr. Call it before store_epoch().
-  VerifiedEpochPtr load_epoch(SectionMask sections);
+  VerifiedEpochPtr load_epoch(SectionMask sections, bool accepts_filtered_map = false);
   // The sections with which a client that requests all starts: those of the snapshot, or else the stored ones. All by
   // default, and after kUnknownSections.
   SectionMask read_permitted_sections() const;
@@ -79,6 +79,7 @@ class MapCache {
   void collect_snapshot();
   void write_epochs(EpochNumber first_epoch, std::string_view delta_frames, const VerifiedEpoch& last_epoch);
   void rewrite_files();
+  std::filesystem::path get_segment_path(EpochNumber first_epoch) const;
   void append_deltas(EpochNumber first_epoch, std::string_view frames);
   void start_snapshot(const VerifiedEpoch& epoch);
   void record_error(const std::exception& error);

@@ -19,7 +19,7 @@ ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch
 
 bool updates_indexes(const ClusterMap& previous, const VerifiedEpoch& epoch) {
   const ClusterMap::State& state = previous.get_state();
-  return state.index_sources && epoch.delta && state.contents.epoch + 1 == epoch.state.epoch &&
+  return state.index_sources && epoch.delta && state.contents.epoch == epoch.delta->get_base_epoch() &&
          state.contents.sections == epoch.state.sections;
 }
 
@@ -29,7 +29,7 @@ ClusterMap make_map(EpochState contents, std::optional<Delta> delta) {
 }
 
 bool is_successor(const ClusterMap& previous, const ClusterMap& map) {
-  return map.get_state().delta && previous.get_epoch() + 1 == map.get_epoch() &&
+  return map.get_state().delta && previous.get_epoch() == map.get_state().delta->get_base_epoch() &&
          previous.get_state().contents.sections == map.get_state().contents.sections;
 }
 

@@ -265,6 +265,11 @@ void Session::send_request(pb::SubscriberRequest request) {
   implementation_->finish_call();
 }
 
+void Session::request_interest(InterestPtr interest) {
+  implementation_->subscriber_.request_interest(std::move(interest), implementation_->read_clock());
+  implementation_->finish_call();
+}
+
 void Session::boot_daemon(std::vector<std::string> addresses) {
   implementation_->subscriber_.get_notices().request_boot(std::move(addresses));
   implementation_->expedite_notices();

@@ -30,7 +30,8 @@ class SessionListener {
  public:
   virtual ~SessionListener() = default;
 
-  // Epochs strictly increase. One without a delta came from a snapshot, so epochs before it may have been skipped.
+  // Epochs strictly increase, except that a change of the interest may repeat one. One without a delta came from a
+  // snapshot, so epochs before it may have been skipped.
   virtual void handle_epoch(const VerifiedEpochPtr& epoch) = 0;
   // The listener's epoch, if it has not applied the session's. The session then reports that one as delivered, and
   // confirms no barrier.
@@ -88,6 +89,9 @@ class Session {
   void request_history(const pb::HistoryQuery& query);
   // Sends `request`, such as a DownstreamReport, on the feeding connection. Drops it unless is_connected().
   void send_request(pb::SubscriberRequest request);
+
+  // For an agent; see feed::Subscriber::request_interest().
+  void request_interest(InterestPtr interest);
 
   // The remaining functions are for a daemon that lives only as long as its session; see feed::DaemonNotices.
   void boot_daemon(std::vector<std::string> addresses);

@@ -16,6 +16,7 @@ struct PublisherSettings {
   size_t history_bytes = 8 << 20;
   std::chrono::milliseconds daemon_interval{25};
   std::chrono::milliseconds client_interval{100};
+  std::chrono::milliseconds filtered_interval{50};
   int64_t catch_up_mib_per_second = 256;
 };
 

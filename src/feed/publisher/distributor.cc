@@ -40,14 +40,35 @@ Distributor::Distributor(PublisherContext& context, FrameSource& frames, Mismatc
       monitor_(context, rounds_),
       backlog_bucket_(static_cast<double>(context.settings.catch_up_mib_per_second << 20), kBacklogBytesPerSlice) {}
 
+Distributor::Tier& Distributor::get_tier(const Downstream& downstream) {
+  if (downstream.filter && downstream.tier == Downstream::Tier::kClients) return tiers_[kFilteredClientsIndex];
+  if (downstream.filter && downstream.is_mirror()) return tiers_[kFilteredMirrorsIndex];
+  return tiers_[static_cast<size_t>(downstream.tier)];
+}
+
+size_t Distributor::get_tier_size(Downstream::Tier tier) const {
+  const size_t size = tiers_[static_cast<size_t>(tier)].size;
+  if (tier == Downstream::Tier::kClients) return size + tiers_[kFilteredClientsIndex].size;
+  return tier == Downstream::Tier::kMirrors ? size + tiers_[kFilteredMirrorsIndex].size : size;
+}
+
+// The rounds of filtered feeds start at multiples of the interval in Unix time, and those of filtered mirrors halfway
+// between. An agent with two relays therefore waits for only half of the interval, if their clocks agree.
+Duration Distributor::compute_slot_delay(const Tier& tier) const {
+  const std::chrono::milliseconds interval = context_.settings.filtered_interval;
+  if (&tier < &tiers_[kFilteredClientsIndex] || interval == 0ms) return {};
+  const std::chrono::milliseconds phase = &tier == &tiers_[kFilteredMirrorsIndex] ? interval / 2 : 0ms;
+  return interval - (std::chrono::milliseconds(context_.host.get_unix_time_ms()) + phase) % interval;
+}
+
 void Distributor::add_to_tier(Downstream& downstream, Downstream::Tier tier) {
   downstream.tier = tier;
-  ++get_tier(tier).size;
+  ++get_tier(downstream).size;
   if (!downstream.is_standby()) monitor_.add_downstream(downstream);
 }
 
 void Distributor::remove_from_tier(Downstream& downstream) {
-  --get_tier(downstream.tier).size;
+  --get_tier(downstream).size;
   if (!downstream.is_standby()) monitor_.remove_downstream(downstream);
 }
 
@@ -79,7 +100,7 @@ void Distributor::request_service(Downstream& downstream) {
 
 TimePoint Distributor::Tier::get_due_time() const {
   if (pending.empty()) return TimePoint::max();
-  return is_round_open() ? pacing_time : start_time + interval;
+  return is_round_open() ? pacing_time : start_time + std::max(interval, slot_delay);
 }
 
 void Distributor::schedule_slice() {
@@ -97,12 +118,14 @@ void Distributor::run_slice() {
   const TimePoint now = context_.host.get_time();
   update_freshness();
   if (now >= check_time_) check_intervals(now);
-  auto& [daemons, clients, mirrors, standbys] = tiers_;
+  auto& [daemons, clients, mirrors, standbys, filtered_clients, filtered_mirrors] = tiers_;
   const size_t max_count = clients.interval <= kMaxShortRound ? kMinWritesPerSlice : kWritesPerSlice;
   // The remainder of a slice keeps clients from starving on a relay that its daemons saturate.
   size_t count = serve_due(daemons, max_count * 7 / 8, now);
   count += serve_due(clients, max_count - count, now);
+  serve_due(filtered_clients, max_count, now);
   serve_due(mirrors, std::max<size_t>(max_count - count, 1), now);
+  serve_due(filtered_mirrors, kMinWritesPerSlice, now);
   serve_due(standbys, kMinWritesPerSlice, now);
   if (Downstream* downstream = frames_.start_snapshot_transfer(now)) add_backlog(*downstream);
   serve_backlogs();
@@ -112,7 +135,10 @@ void Distributor::run_slice() {
 
 size_t Distributor::serve_due(Tier& tier, size_t max_count, TimePoint now) {
   if (tier.get_due_time() > now) return 0;
-  if (!tier.is_round_open()) tier.start_time = tier.pacing_time = now;
+  if (!tier.is_round_open()) {
+    tier.start_time = tier.pacing_time = now;
+    tier.slot_delay = compute_slot_delay(tier);
+  }
   tier.pacing_time = std::max(tier.pacing_time, now - kTimerSlack);
   size_t count = 0;
   for (; count < max_count && tier.is_round_open(); ++count) {
@@ -129,7 +155,7 @@ size_t Distributor::serve_due(Tier& tier, size_t max_count, TimePoint now) {
 // A round beyond `client_interval` stretches the interval of daemons in proportion. Mirrors get a smaller
 // share of each longer round: subscribers ask for them when their feeds are late, which must not double an overload.
 void Distributor::update_intervals() {
-  auto& [daemons, clients, mirrors, standbys] = tiers_;
+  auto& [daemons, clients, mirrors, standbys, filtered_clients, filtered_mirrors] = tiers_;
   clients.interval = rounds_.get_round_time();
   const double stretch =
       std::max(1.0, 1.0 * clients.interval / std::max<Duration>(context_.settings.client_interval, 1ms));
@@ -142,6 +168,8 @@ void Distributor::update_intervals() {
   };
   mirrors.interval = limit_standby_interval(clients.interval * (1.0 * clients.interval / kMaxShortRound));
   standbys.interval = limit_standby_interval(std::max(kRoundsPerAnnouncement * clients.interval, kMinStandbyInterval));
+  filtered_clients.interval = clients.interval;
+  filtered_mirrors.interval = mirrors.interval;
   for (Tier& tier : tiers_) {
     tier.write_spacing = tier.interval * kPacingPercent / (100 * std::max<int64_t>(static_cast<int64_t>(tier.size), 1));
   }
@@ -211,7 +239,7 @@ void Distributor::serve_downstream(Downstream& downstream, TimePoint now) {
   if (!is_complete) {
     add_backlog(downstream);
   } else if (downstream.phase == Phase::kAdmitted) {
-    get_tier(downstream.tier).idle.push_back(downstream);
+    get_tier(downstream).idle.push_back(downstream);
     downstream.idle_round = round_;
   } else if (downstream.phase == Phase::kClosing) {
     context_.host.end_output(downstream);

@@ -13,7 +13,9 @@ namespace clustermap::feed {
 // limit, so overload raises the number of epochs per write and never the memory in use.
 // Each round of writes is spread over the time that the RoundController chooses, which is negligible while the
 // downstreams keep up.
-// Work is done in short slices: daemons, clients, mirrors, standbys, and then snapshots and long backlogs.
+// Filtered downstreams get one round in each `filtered_interval`, because few epochs concern them.
+// Work is done in short slices: daemons, clients, filtered downstreams, mirrors, standbys, and then snapshots and long
+// backlogs.
 class Distributor {
  public:
   using MismatchHandler = std::function<void(Downstream&, const Error&)>;
@@ -24,7 +26,7 @@ class Distributor {
   // An admitted downstream is counted in its `tier` between these two calls.
   void add_to_tier(Downstream& downstream, Downstream::Tier tier);
   void remove_from_tier(Downstream& downstream);
-  size_t get_tier_size(Downstream::Tier tier) const { return tiers_[static_cast<size_t>(tier)].size; }
+  size_t get_tier_size(Downstream::Tier tier) const;
   size_t get_active_count() const {
     return get_tier_size(Downstream::Tier::kDaemons) + get_tier_size(Downstream::Tier::kClients);
   }
@@ -51,7 +53,8 @@ class Distributor {
 
   // Downstreams of one priority. Both queues are ordered by service_time, and `pending` precedes `idle`.
   struct Tier {
-    Duration interval{};  // From the start of a round to that of the next.
+    Duration interval{};    // From the start of a round to that of the next.
+    Duration slot_delay{};  // The same, at least, in a filtered tier.
     Duration write_spacing{};
     TimePoint start_time{};   // Of the latest round.
     TimePoint pacing_time{};  // No write of this tier is due earlier.
@@ -63,7 +66,12 @@ class Distributor {
     TimePoint get_due_time() const;
   };
 
-  Tier& get_tier(Downstream::Tier tier) { return tiers_[static_cast<size_t>(tier)]; }
+  // They follow those of Downstream::Tier in `tiers_`.
+  static constexpr size_t kFilteredClientsIndex = 4;
+  static constexpr size_t kFilteredMirrorsIndex = 5;
+
+  Tier& get_tier(const Downstream& downstream);
+  Duration compute_slot_delay(const Tier& tier) const;
   // Returns the number of downstreams served.
   size_t serve_due(Tier& tier, size_t max_count, TimePoint now);
   void update_intervals();
@@ -78,7 +86,7 @@ class Distributor {
   MismatchHandler on_hash_mismatch_;
   RoundController rounds_;
   DeliveryMonitor monitor_;
-  std::array<Tier, 4> tiers_;
+  std::array<Tier, 6> tiers_;
   // Each round makes every idle downstream pending, so one is idle if its `idle_round` has this value.
   uint64_t round_ = 1;
   SendQueue backlogged_;  // Downstreams that lack more than one write can carry.

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "feed/admission.h"
@@ -11,6 +12,7 @@
 #include "feed/publisher/delivery_state.h"
 #include "feed/publisher/frame.h"
 #include "feed/subtree_report.h"
+#include "records/interest.h"
 
 namespace clustermap::feed {
 
@@ -37,6 +39,16 @@ struct SessionRecord {
 
   // The upstream verifies no proof, so it must not learn of such a session.
   bool lacks_proof() const { return unverified_proof || has_invalid_proof; }
+};
+
+// The state of an agent that takes a filtered map.
+struct DownstreamFilter {
+  InterestPtr interest;  // Null until the agent has named it.
+  // Set whenever the cursor has moved by another means than a range, because `changed_keys` start at the last range.
+  bool needs_all_client_records = true;
+  std::set<std::string> changed_keys{};     // Of its client records.
+  Digest client_digest{};                   // Of those records, at the last range.
+  std::vector<map::IpAddress> addresses{};  // The distinct ones of the agent and its subscribers.
 };
 
 // One connection of a publisher. It has a cursor into shared frames instead of a queue of its own.
@@ -95,6 +107,7 @@ struct Downstream {
   TimePoint hello_time;
   TimePoint service_time;
   TimePoint write_time;
+  std::unique_ptr<DownstreamFilter> filter;  // It changes only while the downstream is in no tier.
   Frame partial_frame;
   size_t partial_frame_offset = 0;
   std::vector<Frame> control_frames;  // Sent before anything else.

@@ -78,9 +78,10 @@ Frame FrameSource::take_next_frame(Downstream& downstream) {
     return make_confirmation(downstream, std::exchange(downstream.nonce, 0), downstream.confirmation_request_time);
   }
   if (downstream.snapshot) return take_snapshot_chunk(downstream);
-  if (downstream.sent_epoch < history_.get_newest_epoch()) {
-    if (!downstream.is_standby() || (downstream.is_mirror() && find_next_delta(downstream) != nullptr))
-      return take_delta(downstream);
+  if (downstream.filter ? ranges_.lacks_range(downstream) : downstream.sent_epoch < history_.get_newest_epoch()) {
+    if (!downstream.is_standby() || (downstream.is_mirror() && can_resume(downstream)))
+      return downstream.filter ? take_range(downstream) : take_delta(downstream);
+    if (downstream.filter) downstream.filter->needs_all_client_records = true;
     downstream.sent_epoch = history_.get_newest_epoch();
     downstream.needs_hash_check = false;
     return take_heartbeat(downstream);
@@ -144,6 +145,7 @@ Frame FrameSource::take_snapshot_chunk(Downstream& downstream) {
     downstream.sent_epoch = downstream.snapshot->epoch;
     if (std::exchange(downstream.needs_hash_check, false)) downstream.first_verified_epoch = downstream.sent_epoch;
     downstream.snapshot.reset();
+    if (downstream.filter) downstream.filter->needs_all_client_records = true;
     ++context_.counters.sent_snapshot_count;
   }
   return chunk;
@@ -164,8 +166,7 @@ Frame FrameSource::take_delta(Downstream& downstream) {
   const Frame* frame = find_next_delta(downstream);
   if (frame == nullptr) {
     if (Frame merged_frame = take_merged_delta(downstream)) return merged_frame;
-    const bool has_priority = downstream.identity.kind != Identity::Kind::kClient;
-    awaiting_snapshot_.insert(has_priority ? awaiting_snapshot_.begin() : awaiting_snapshot_.end(), downstream);
+    queue_for_snapshot(downstream);
     return nullptr;
   }
   ++downstream.sent_epoch;
@@ -175,6 +176,22 @@ Frame FrameSource::take_delta(Downstream& downstream) {
   if (!batch.frame) return *frame;
   downstream.sent_epoch = batch.last_epoch;
   return batch.frame;
+}
+
+Frame FrameSource::take_range(Downstream& downstream) {
+  if (downstream.snapshot_hook.is_linked()) return nullptr;
+  if (ranges_.can_send_range(downstream)) return ranges_.take_range(downstream);
+  queue_for_snapshot(downstream);
+  return nullptr;
+}
+
+void FrameSource::queue_for_snapshot(Downstream& downstream) {
+  const bool has_priority = downstream.identity.kind != Identity::Kind::kClient;
+  awaiting_snapshot_.insert(has_priority ? awaiting_snapshot_.begin() : awaiting_snapshot_.end(), downstream);
+}
+
+bool FrameSource::can_resume(const Downstream& downstream) {
+  return downstream.filter ? ranges_.can_send_range(downstream) : find_next_delta(downstream) != nullptr;
 }
 
 const Frame* FrameSource::find_next_delta(const Downstream& downstream) {
@@ -199,15 +216,16 @@ Downstream* FrameSource::start_snapshot_transfer(TimePoint now) {
   Downstream& downstream = awaiting_snapshot_.front();
   downstream.snapshot_start_time = now;
   downstream.snapshot_chunk_index = 0;
+  const SectionMask sections = downstream.filter ? SnapshotCache::kCommonRecords : downstream.sections;
   if (downstream.snapshot) {
-    downstream.snapshot = snapshots_.continue_snapshot(*downstream.snapshot, downstream.sections, now);
+    downstream.snapshot = snapshots_.continue_snapshot(*downstream.snapshot, sections, now);
     // It starts again from the front of the queue.
     if (!downstream.snapshot) return nullptr;
     downstream.snapshot_hook.unlink();
     return &downstream;
   }
-  if (find_next_delta(downstream) == nullptr) {
-    downstream.snapshot = snapshots_.poll_snapshot(context_.upstream.get_state(), downstream.sections, now);
+  if (!can_resume(downstream)) {
+    downstream.snapshot = snapshots_.poll_snapshot(context_.upstream.get_state(), sections, now);
     if (!downstream.snapshot) return nullptr;
     downloading_ids_.insert(downstream.id);
     retain_download_deltas();

@@ -6,6 +6,7 @@
 #include "feed/publisher/context.h"
 #include "feed/publisher/delta_compressor.h"
 #include "feed/publisher/merged_delta.h"
+#include "feed/publisher/range_source.h"
 #include "feed/publisher/snapshot_cache.h"
 
 namespace clustermap::feed {
@@ -15,8 +16,12 @@ inline constexpr size_t kMaxWriteBytes = 64 << 10;
 // Decides what a downstream is sent next, and moves its cursor.
 class FrameSource {
  public:
-  FrameSource(PublisherContext& context, EpochHistory& history)
-      : context_(context), history_(history), snapshots_(history, context.counters), compressor_(history) {}
+  FrameSource(PublisherContext& context, EpochHistory& history, RangeSource& ranges)
+      : context_(context),
+        history_(history),
+        ranges_(ranges),
+        snapshots_(history, context.counters),
+        compressor_(history) {}
 
   // Reads the upstream's freshness, which the following frames report. Returns true if is_stale() has changed.
   bool update_freshness();
@@ -56,11 +61,16 @@ class FrameSource {
   Frame take_snapshot_chunk(Downstream& downstream);
   Frame take_merged_delta(Downstream& downstream);
   Frame take_delta(Downstream& downstream);
+  // Whether deltas or a range lead from the cursor to the newest epoch.
+  bool can_resume(const Downstream& downstream);
+  Frame take_range(Downstream& downstream);
+  void queue_for_snapshot(Downstream& downstream);
   const Frame* find_next_delta(const Downstream& downstream);
   void retain_download_deltas();
 
   PublisherContext& context_;
   EpochHistory& history_;
+  RangeSource& ranges_;
   SnapshotCache snapshots_;
   DeltaCompressor compressor_;
   std::optional<MergedDelta> merged_delta_;

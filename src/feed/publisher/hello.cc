@@ -26,6 +26,9 @@ Status check_fields(const pb::SubscriberHello& hello, const std::string& cluster
                  fmt::format("an agent or a relay of release {:.32} is not supported; upgrade it to {} or later",
                              hello.release(), kOldestForwarderRelease)};
   }
+  if (hello.is_filtered() && !hello.has_agent_host()) {
+    return Error{ErrorCode::kForbidden, "only an agent may set is_filtered"};
+  }
   return check_hello(hello, cluster_id);
 }
 

@@ -48,7 +48,7 @@ Status check_withheld_access(const EpochState* withheld_state, const Identity& i
 Publisher::Publisher(PublisherSettings settings, PublisherHost& host, Upstream& upstream)
     : context_{std::move(settings), host, upstream},
       history_(context_.settings.history_bytes),
-      frames_(context_, history_),
+      frames_(context_, history_, ranges_),
       distributor_(context_, frames_, std::bind_front(&Publisher::handle_hash_mismatch, this)),
       history_loader_(context_, history_,
                       [this] {
@@ -76,6 +76,7 @@ void Publisher::add_downstream(Downstream& downstream) {
   }
   greeting.set_generation(encode_generation(read_generation(context_.get_records())));
   greeting.set_is_restoring(is_restoring_);
+  greeting.set_access_bytes(context_.upstream.get_state().records.get_section_byte_count(Section::kAccess));
   if (context_.settings.relay_name.empty() && !is_restoring_)
     list_standalone_relays(context_.get_records(), downstream.id, greeting);
   distributor_.send_frame(downstream, encode_event(event));
@@ -106,6 +107,7 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
   if (request.has_get_past_epoch()) return past_epochs_.request_epoch(downstream, request.get_past_epoch());
   if (request.has_get_history()) return past_epochs_.request_history(downstream, request.get_history());
   if (request.has_access_query()) return handle_access_query(downstream, request.access_query());
+  if (request.has_set_interest()) return set_interest(downstream, request.set_interest());
   if (request.has_start_feed()) return start_feed(downstream, request.start_feed());
   if (request.has_mirror() && downstream.is_standby()) set_mirror(downstream, request.mirror());
   if (request.has_report()) return handle_report(downstream, request.report());
@@ -138,6 +140,7 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   if (hello->nonce() != 0 && downstream.identity.is_forwarder())
     downstream.stall_detector.emplace().record_activity(downstream.hello_time);
   downstream.tier = hello->standby() ? Tier::kStandbys : get_active_tier(downstream);
+  if (hello->is_filtered()) ranges_.set_filter(downstream, nullptr);
   if (!hello->standby()) set_cursor(downstream, hello->epoch(), hello->hash());
   // An agent or a relay may have come for the last epoch before a loss of quorum, and no fence applies to either.
   if (downstream.identity.is_forwarder() && is_stale() && authorize_downstream(downstream))
@@ -220,6 +223,7 @@ void Publisher::set_cursor(Downstream& downstream, EpochNumber cached_epoch, con
   downstream.cached_hash = cached_hash;
   downstream.cursor_time = context_.host.get_time();
   downstream.needs_hash_check = cached_epoch > 0;
+  if (downstream.filter) downstream.filter->needs_all_client_records = true;
 }
 
 void Publisher::accept_request(Downstream& downstream) {
@@ -277,6 +281,7 @@ Status Publisher::handle_report(Downstream& downstream, const pb::DownstreamRepo
   Status status = sessions_.apply_report(downstream, report);
   if (status && !permitted.metrics().empty()) status = replace_metrics(downstream, permitted.metrics());
   update_tier(downstream);
+  if (downstream.filter && !report.attached().empty()) RangeSource::update_addresses(downstream);
   // This comes last, because a failed write closes the connection.
   for (const pb::AgentKey& key : report.credential_requests()) {
     if (is_relay) credentials_.handle_request(downstream, key);
@@ -353,6 +358,7 @@ void Publisher::end_feed(Downstream& downstream, Phase phase) {
   downstream.snapshot_hook.unlink();
   if (std::exchange(downstream.phase, phase) != Phase::kAdmitted) return;
   distributor_.remove_from_tier(downstream);
+  ranges_.remove_filter(downstream);
   index_.remove_downstream(downstream);
   sessions_.remove_sessions(downstream);
   unverified_ids_.erase(downstream.id);
@@ -391,6 +397,7 @@ void Publisher::run_periodic_checks(TimePoint now) {
 
 void Publisher::handle_snapshot() {
   frames_.set_merged_delta(std::nullopt);
+  ranges_.handle_snapshot();
   restart_history(/*loads_history=*/true);
 }
 
@@ -400,6 +407,7 @@ void Publisher::handle_gap(const pb::EpochDelta* merged_delta) {
       merged_delta == nullptr
           ? std::nullopt
           : std::make_optional<MergedDelta>(base_hash, *merged_delta, context_.upstream.get_state().digests));
+  merged_delta != nullptr ? record_filtered_delta(*merged_delta) : ranges_.handle_snapshot();
   restart_history(/*loads_history=*/false);
 }
 
@@ -430,6 +438,7 @@ void Publisher::restart_history(bool loads_history) {
 void Publisher::handle_delta(const pb::EpochDelta& delta) {
   const EpochState& state = context_.upstream.get_state();
   if (!history_.append_delta(delta, state.digests, &newest_records_)) return handle_snapshot();
+  record_filtered_delta(delta);
   newest_records_ = state.records;
   withheld_revocations_.remove_through_epoch(state.epoch);
   frames_.record_epoch();

@@ -100,6 +100,9 @@ class Publisher {
   Status admit_downstream(Downstream& downstream);
   Status start_feed(Downstream& downstream, const pb::StartFeed& request);
   void set_mirror(Downstream& downstream, const pb::Mirror& request);
+  Status set_interest(Downstream& downstream, const pb::SetInterest& request);
+  // `delta` has led from `newest_records_` to the upstream's state.
+  void record_filtered_delta(const pb::EpochDelta& delta);
   // Answers a hello or a start_feed.
   void accept_request(Downstream& downstream);
   void set_cursor(Downstream& downstream, EpochNumber cached_epoch, const std::string& cached_hash) const;
@@ -133,6 +136,7 @@ class Publisher {
   PublisherContext context_;
   EpochHistory history_;
   RecordSet newest_records_;  // Those of the history's newest epoch.
+  RangeSource ranges_{context_, history_};
   FrameSource frames_;
   Distributor distributor_;
   HistoryLoader history_loader_;

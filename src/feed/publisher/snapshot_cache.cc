@@ -22,7 +22,9 @@ std::shared_ptr<const Snapshot> SnapshotCache::poll_snapshot(const EpochState& s
   Entry& entry = entries_[sections];
   entry.request_time = now;
   if (!is_reusable(entry, now)) {
-    entry.snapshot = std::make_shared<Snapshot>(Snapshot{.epoch = state.epoch, .remainder = {{state, sections}}});
+    EpochState source = state;
+    if (sections == kCommonRecords) source.interest = std::make_shared<const Interest>();
+    entry.snapshot = std::make_shared<Snapshot>(Snapshot{.epoch = state.epoch, .remainder = {{source, sections}}});
     ++counters_.encoded_snapshot_count;
   }
   const size_t max_bytes =

@@ -27,6 +27,9 @@ struct Snapshot {
 // not grow with the map. Downloads that run at about the same position share each further chunk.
 class SnapshotCache {
  public:
+  // In place of a set of sections: the filtered map of an interest without clients.
+  static constexpr SectionMask kCommonRecords = 0;
+
   SnapshotCache(const EpochHistory& history, Counters& counters) : history_(history), counters_(counters) {}
 
   // Returns the start of a snapshot from which `history` continues. If there is none, encodes one more chunk and

@@ -58,6 +58,7 @@ class SimulatedHost final : Environment {
   std::vector<pb::AccessQuery> access_queries;
   std::optional<feed::TimePoint> confirmation_request_time;
   std::deque<pb::HistoryQuery> past_epoch_requests;
+  std::optional<InterestPtr> requested_interest;
   size_t generation_count = 0;
   std::vector<map::IpAddress> local_addresses{*map::parse_ip_address("10.0.0.1")};
 
@@ -73,6 +74,7 @@ class SimulatedHost final : Environment {
   void publish_confirmation(feed::TimePoint) override {}
   bool is_connected() const override { return has_relay; }
   void request_confirmation() override { confirmation_request_time = now_; }
+  void request_interest(InterestPtr interest) override { requested_interest = std::move(interest); }
   void request_history(const pb::HistoryQuery& query) override { past_epoch_requests.push_back(query); }
   void send_request(pb::SubscriberRequest request) override;
   bool try_send_event(SubscriberId id, const pb::AttachmentEvent& event) override;
