@@ -12,6 +12,7 @@ from limits.finalization import measure_finalization
 from limits.floods import FLOODS, measure_flood
 from limits.restart import FILLS, measure_restart
 from limits.subscribers import measure_downloads, measure_host_memory
+from limits.vm_host import FLEETS, measure_vm_hosts
 
 
 def main() -> None:
@@ -37,7 +38,21 @@ def main() -> None:
         subscribers.add_argument("--fill", choices=FILLS, default="random_fences")
         subscribers.add_argument("--relay-processes", type=int, default=4)
         subscribers.set_defaults(measure=measure)
+    vm_host = scenarios.add_parser("vm-host", help="measure what one VM host pays for the map of a fleet under load")
+    vm_host.add_argument("--fleet", choices=FLEETS, default="region")
+    vm_host.add_argument("--agents", nargs="+", default=["clustermapd"], help="programs that run side by side")
+    vm_host.add_argument("--rack-relays", type=int, default=2)
+    vm_host.add_argument("--filtered-interval-ms", type=int, help="of the relays")
+    vm_host.add_argument("--duration", type=float, default=60, help="seconds of steady load")
     options = parser.parse_args()
+
+    if options.scenario == "vm-host":
+        interval = {} if options.filtered_interval_ms is None else {"filtered_interval_ms": options.filtered_interval_ms}
+        with tempfile.TemporaryDirectory() as directory:
+            with Cluster(Path(directory), member_count=1, settings={"relay": {"process_count": 1} | interval}) as cluster:
+                cluster.start()
+                measure_vm_hosts(cluster, FLEETS[options.fleet], options.agents, options.rack_relays, options.duration)
+        return
 
     if "measure" in options:
         settings = {"relay": {"process_count": options.relay_processes}}

@@ -20,6 +20,9 @@ add_test(NAME simulation.snapshot_source_with_a_gap COMMAND simulate --first-see
 foreach(first_seed RANGE 1 400 50)
   add_test(NAME simulation.feed_seeds_from_${first_seed} COMMAND simulate --feed --first-seed ${first_seed} --seed-count 50)
 endforeach()
+foreach(first_seed RANGE 1000000 1000399 50)
+  add_test(NAME simulation.feed_seeds_from_${first_seed} COMMAND simulate --feed --first-seed ${first_seed} --seed-count 50)
+endforeach()
 
 add_subdirectory(feed_simulator)
 add_subdirectory(scenarios)

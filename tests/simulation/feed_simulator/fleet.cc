@@ -8,6 +8,7 @@ Fleet::Fleet(uint64_t seed, const FleetOptions& options) : World(seed) {
   for (size_t index = 0; index < options.member_count; ++index) {
     member_hosts.emplace_back(*this, fmt::format("member{}", index), options.history_bytes);
   }
+  service.vm_count = options.vm_count;
   add_relays(options);
   add_subscribers(options);
   service.seal_epoch();

@@ -15,6 +15,7 @@ struct FleetOptions {
   size_t agent_count = 0;
   size_t history_bytes = 8 << 20;
   double epochs_per_second = 50;
+  size_t vm_count = 0;  // See Service.
 };
 
 // Members, relays and subscribers, all started.

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kFaultPhaseDuration = 30s;
 // The longest probe delay of a client, and the time to move.
 constexpr Duration kCatchUpTimeout = 45s;
+// From this seed on, the agents take filtered maps and change their interests, and some relays cannot filter.
+constexpr uint64_t kFirstFilterSeed = 1'000'000;
+constexpr size_t kVmCount = 12;
 
 FleetOptions draw_options(uint64_t seed) {
   Scheduler random(seed);
@@ -19,13 +22,22 @@ FleetOptions draw_options(uint64_t seed) {
           .daemon_count = 2,
           .agent_count = 2,
           .history_bytes = random.draw_element<size_t>({10'000, 100'000, 8 << 20}),
-          .epochs_per_second = random.draw_element<double>({0, 2, 20, 50})};
+          .epochs_per_second = random.draw_element<double>({0, 2, 20, 50}),
+          .vm_count = seed >= kFirstFilterSeed ? kVmCount : 0};
 }
 
 class RandomRun {
  public:
   explicit RandomRun(uint64_t seed) : fleet_(seed, draw_options(seed)), hosts_(fleet_.list_hosts()) {
     for (MemberHost& member : fleet_.member_hosts) hosts_.push_back(&member.peer_link);
+    if (fleet_.service.vm_count == 0) return;
+    const double old_relay_chance = scheduler_.draw_element<double>({0, 0, 0.3});
+    for (const auto& [name, relay] : fleet_.listeners) {
+      if (scheduler_.draw_chance(old_relay_chance)) fleet_.old_relay_names.insert(name);
+    }
+    for (SubscriberHost& host : fleet_.subscriber_hosts) {
+      if (host.get_identity().has_agent_host()) change_interest(host);
+    }
   }
 
   EventCounts run_phases() {
@@ -73,6 +85,17 @@ class RandomRun {
       const EpochNumber lower_epoch = head - std::min<uint64_t>(head - 1, scheduler_.draw_number(50));
       fleet_.restore_service(scheduler_.draw_chance(0.5) ? EpochNumber(head + 1'000'000) : lower_epoch);
     }
+  }
+
+  // Some changes follow each other within a round trip.
+  void change_interest(SubscriberHost& host) {
+    if (scheduler_.get_time() >= kFaultPhaseDuration) return;
+    std::vector<std::string> names;
+    for (uint64_t count = scheduler_.draw_number(5); count > 0; --count)
+      names.push_back(fmt::format("vm{}", scheduler_.draw_number(kVmCount)));
+    host.request_interest(scheduler_.draw_chance(0.15) ? nullptr : std::make_shared<const Interest>(std::move(names)));
+    const Duration delay = scheduler_.draw_duration(scheduler_.draw_element<Duration>({2ms, 100ms, 6s}));
+    scheduler_.schedule_event(delay, [this, &host] { change_interest(host); });
   }
 
   void fence_client() {
@@ -145,6 +168,7 @@ class RandomRun {
       SubscriberHost& host = fleet_.subscriber_hosts[index];
       check_invariant(host.get_process().get_status().confirmation_time >= request_times[index],
                       "the read barrier of {} has not passed", host.get_name());
+      check_invariant(host.has_requested_interest(), "{} lacks the interest that it has requested", host.get_name());
     }
     check_invariant(fleet_.count_events("stale") == stale_count, "a subscriber turned stale without a fault");
   }

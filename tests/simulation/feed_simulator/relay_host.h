@@ -38,7 +38,7 @@ class RelayHost : public ListeningHost, public feed::Upstream, feed::PublisherHo
   };
 
   feed::TimePoint get_time() const override { return read_clock(); }
-  int64_t get_unix_time_ms() const override { return 0; }
+  int64_t get_unix_time_ms() const override { return world_.scheduler.get_time() / 1ms; }
   void schedule_slice(feed::TimePoint time) override;
   void write_bytes(feed::Downstream& downstream, std::string_view bytes) override;
   feed::Duration get_min_round_trip_time(const feed::Downstream& downstream) const override {

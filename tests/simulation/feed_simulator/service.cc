@@ -55,6 +55,24 @@ void Service::check_epoch(const Host& holder, const EpochState& state) const {
                   "{} holds epoch {} with a hash that was never committed", holder.get_name(), uint64_t{state.epoch});
 }
 
+void Service::check_records(const Host& holder, const EpochState& state) const {
+  const auto is_expected = [&](std::string_view key) {
+    if (!state.interest || !(key.starts_with("a/client/") || key.starts_with("a/block/instance/"))) return true;
+    return std::ranges::any_of(state.interest->get_client_names(), [&](const std::string& name) {
+      return key == map::make_client_key(name) || key.starts_with(map::make_instance_blocklist_key(name, ""));
+    });
+  };
+  size_t record_count = 0;
+  records_.at(state.hash).scan_records("", "", [&](std::string_view key, std::string_view value) {
+    record_count += is_expected(key) ? 1 : 0;
+    check_invariant(state.records.find_record(key) == (is_expected(key) ? std::optional(value) : std::nullopt),
+                    "{} has a wrong record {} in epoch {}", holder.get_name(), key, uint64_t{state.epoch});
+    return true;
+  });
+  check_invariant(state.records.get_record_count() == record_count, "{} has {} records in epoch {}, expected {}",
+                  holder.get_name(), state.records.get_record_count(), uint64_t{state.epoch}, record_count);
+}
+
 void Service::check_confirmation(const Host& holder, const EpochState& state, feed::TimePoint confirmation_time) const {
   if (confirmation_time == feed::kNeverConfirmed) return;
   const Duration time = holder.to_global_time(confirmation_time);
@@ -86,12 +104,28 @@ void Service::run_tick() {
       return static_cast<char>((state = state * 6364136223846793005 + 1) >> 56);
     });
     put_record(fmt::format("p/load/{}", scheduler_.draw_number(100)), std::move(value));
+    for (uint64_t count = vm_count > 0 ? scheduler_.draw_number(4) : 0; count > 0; --count) change_random_record();
   }
   if (!writes_.empty()) seal_epoch();
   for (const Task& task : std::exchange(waiting_tasks_, {})) task();
 }
 
+// The values are few and differ in single words, so that a range often covers a change and its reversal.
+void Service::change_random_record() {
+  const std::string name = fmt::format("vm{}", scheduler_.draw_number(vm_count));
+  const uint64_t number = scheduler_.draw_number(3);
+  std::string key = scheduler_.draw_element<std::string>(
+      {map::make_client_key(name), map::make_instance_blocklist_key(name, std::to_string(number)),
+       map::make_address_blocklist_key(fmt::format("198.18.0.{}", number)), fmt::format("a/load/{}", number),
+       fmt::format("t/load/{}", number)});
+  if (scheduler_.draw_chance(0.2)) return delete_record(std::move(key));
+  std::string value(scheduler_.draw_element<size_t>({0, 18, 300, 300, 300, 300, 300, 300}), 'v');
+  if (!value.empty()) value[scheduler_.draw_number(value.size())] = 'w';
+  put_record(std::move(key), std::move(value));
+}
+
 void Service::append_epoch(feed::VerifiedEpoch epoch) {
+  if (vm_count > 0) records_[epoch.state.hash] = epoch.state.records;
   acknowledgements_[scheduler_.get_time()] = positions_[epoch.state.hash] = {history_id_, epoch.state.epoch};
   epochs_.push_back(std::make_shared<feed::VerifiedEpoch>(std::move(epoch)));
 }

@@ -31,6 +31,7 @@ class Service {
   void add_member(Member member) { members_.push_back(std::move(member)); }
   // Applies with the next epoch.
   void put_record(std::string key, std::string value) { writes_[std::move(key)] = std::move(value); }
+  void delete_record(std::string key) { writes_[std::move(key)] = std::nullopt; }
   void put_object(const auto& object) { put_record(test::make_key(object), map::encode_record(object)); }
   void seal_epoch();
   // Calls `task` as soon as there is a leader.
@@ -40,15 +41,21 @@ class Service {
 
   // These throw a Violation that names `holder`.
   void check_epoch(const Host& holder, const EpochState& state) const;
+  // Compares every record of a filtered or whole map with the committed epoch, without the code that filters.
+  void check_records(const Host& holder, const EpochState& state) const;
   void check_confirmation(const Host& holder, const EpochState& state, feed::TimePoint confirmation_time) const;
+  bool was_restored() const { return history_id_ > 0; }
   bool is_of_current_history(const EpochState& state) const { return positions_.at(state.hash).first == history_id_; }
 
   double epochs_per_second = 0;
+  // If not 0, each epoch also changes records of all sections, among them those of this many clients named `vmN`.
+  size_t vm_count = 0;
 
  private:
   using Position = std::pair<int, uint64_t>;  // The history's id and the epoch.
 
   void run_tick();
+  void change_random_record();
   void append_epoch(feed::VerifiedEpoch epoch);
 
   Scheduler& scheduler_;
@@ -56,10 +63,11 @@ class Service {
   const Member* leader_ = nullptr;
   std::optional<Duration> election_end_time_;
   std::vector<Task> waiting_tasks_;
-  std::map<std::string, std::string> writes_;
+  std::map<std::string, std::optional<std::string>> writes_;
   int history_id_ = 0;
   std::vector<feed::VerifiedEpochPtr> epochs_;           // Of the current history.
   std::unordered_map<std::string, Position> positions_;  // By hash.
+  std::unordered_map<std::string, RecordSet> records_;   // Likewise, with a `vm_count`.
   std::map<Duration, Position> acknowledgements_;
 };
 

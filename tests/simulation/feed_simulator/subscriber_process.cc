@@ -31,6 +31,7 @@ SubscriberProcess::SubscriberProcess(World& world, Host& host, const pb::Subscri
                std::mt19937_64(world.scheduler.draw_number())},
       epoch_(std::move(cached_epoch)),
       subscriber_(context_, make_hello(identity), epoch_, host.read_clock()) {
+  if (epoch_) permitted_interest_ids_.insert(get_interest_id(epoch_->state.interest));
   perform_effects();
 }
 
@@ -43,13 +44,24 @@ void SubscriberProcess::request_confirmation() {
   perform_effects();
 }
 
+void SubscriberProcess::request_interest(InterestPtr interest) {
+  permitted_interest_ids_.insert(get_interest_id(interest));
+  subscriber_.request_interest(std::move(interest), host_.read_clock());
+  perform_effects();
+}
+
 void SubscriberProcess::handle_input(feed::LinkId link_id, std::string_view bytes) {
   const std::shared_ptr<Link> link = links_.at(link_id);
   subscriber_.handle_partial_frame(link_id, host_.read_clock());
   while (links_.contains(link_id)) {
     const auto payload = *link->decoder.take_frame(bytes);
     if (!payload) return;
-    subscriber_.handle_frame(link_id, *payload, host_.read_clock());
+    if (pb::RelayEvent event; link->is_old_relay && parse_message(*payload, event) && event.has_greeting()) {
+      event.mutable_greeting()->clear_access_bytes();
+      subscriber_.handle_frame(link_id, event.SerializeAsString(), host_.read_clock());
+    } else {
+      subscriber_.handle_frame(link_id, *payload, host_.read_clock());
+    }
     perform_effects();
   }
 }
@@ -95,7 +107,7 @@ void SubscriberProcess::perform_effect(const effect::OpenLink& effect) {
   Socket& peer = world_.sockets.emplace_back(relay, host_);
   socket.set_peer(peer);
   peer.set_peer(socket);
-  links_[effect.link_id] = std::make_shared<Link>(socket);
+  links_[effect.link_id] = std::make_shared<Link>(socket, world_.old_relay_names.contains(effect.endpoint.host));
   socket.on_close = [this, id = effect.link_id] { handle_close(id, ErrorCode::kConnectionFailed); };
   socket.on_input = [this, &socket, id = effect.link_id](std::string_view) {
     socket.on_close = [this, id] { handle_close(id, ErrorCode::kConnectionClosed); };
@@ -118,6 +130,8 @@ void SubscriberProcess::perform_effect(const effect::CloseLink& effect) {
 }
 
 void SubscriberProcess::perform_effect(const effect::SendHello& effect) {
+  check_invariant(!effect.hello.is_filtered() || !links_.at(effect.link_id)->is_old_relay,
+                  "{} asks a relay of release 0.5 for a filtered map", host_.get_name());
   pb::SubscriberHello hello = effect.hello;
   hello.set_public_key(get_signing_key().get_public_key());
   pb::SubscriberRequest request;
@@ -131,6 +145,8 @@ void SubscriberProcess::perform_effect(const effect::SendHello& effect) {
 void SubscriberProcess::perform_effect(const effect::SendRequest& effect) {
   if (effect.request.has_confirmation_request() && host_.get_name().starts_with("agent"))
     world_.scheduler.record_event("agent_confirmation_request", "{} link {}", host_.get_name(), effect.link_id);
+  check_invariant(!effect.request.has_set_interest() || !links_.at(effect.link_id)->is_old_relay,
+                  "{} sends its interest to a relay of release 0.5", host_.get_name());
   send_request(effect.link_id, effect.request);
 }
 
@@ -138,11 +154,24 @@ void SubscriberProcess::perform_effect(const effect::DeliverEpochs& effect) {
   for (const feed::VerifiedEpochPtr& epoch : *effect.epochs) {
     const uint64_t previous_epoch = epoch_ ? uint64_t{epoch_->state.epoch} : 0;
     const uint64_t number = epoch->state.epoch;
-    check_invariant(epoch->delta ? number == previous_epoch + 1 : number > previous_epoch,
-                    "{} received epoch {} after epoch {}", host_.get_name(), number, previous_epoch);
+    const uint64_t interest_id = get_interest_id(epoch->state.interest);
+    const bool changes_interest = epoch_ && interest_id != get_interest_id(epoch_->state.interest);
+    const bool is_next = epoch->delta && (epoch->state.interest ? epoch->delta->get_base_epoch() == previous_epoch
+                                                                : number == previous_epoch + 1);
+    check_invariant(permitted_interest_ids_.contains(interest_id), "{} received an interest that it has not requested",
+                    host_.get_name());
+    check_invariant(
+        (!epoch->delta || is_next) && (number > previous_epoch || (number == previous_epoch && changes_interest)),
+        "{} received epoch {} after epoch {}", host_.get_name(), number, previous_epoch);
     check_invariant(!epoch->state.records.find_record(fence_key_), "{} received epoch {}, which fences it",
                     host_.get_name(), number);
     world_.service.check_epoch(host_, epoch->state);
+    if (world_.service.vm_count > 0 && host_.get_name().starts_with("agent")) {
+      world_.service.check_records(host_, epoch->state);
+      if (changes_interest) world_.scheduler.record_event("interest_change", "{} epoch {}", host_.get_name(), number);
+      if (epoch->delta && epoch->state.interest)
+        world_.scheduler.record_event("range", "{} epoch {}", host_.get_name(), number);
+    }
     if (!epoch->delta) world_.scheduler.record_event("snapshot", "{} epoch {}", host_.get_name(), number);
     handlers_.on_epoch(epoch_ = epoch);
   }
@@ -160,7 +189,8 @@ void SubscriberProcess::perform_effect(const effect::ReportDisconnect& effect) {
   relay_name_.clear();
   const ErrorCode code = effect.error.code;
   world_.scheduler.record_event(get_name(code), "{}: {}", host_.get_name(), effect.error.message);
-  check_invariant(is_retryable(code) || code == ErrorCode::kBlocklisted || code == ErrorCode::kHashMismatch,
+  check_invariant(is_retryable(code) || code == ErrorCode::kBlocklisted ||
+                      (code == ErrorCode::kHashMismatch && world_.service.was_restored()),
                   "{} was disconnected with {}: {}", host_.get_name(), get_name(code), effect.error.message);
 }
 
@@ -180,10 +210,22 @@ bool SubscriberHost::is_current() const {
          process_->get_epoch()->state.hash == world_.service.get_head()->state.hash;
 }
 
+void SubscriberHost::request_interest(InterestPtr interest) {
+  interest_ = interest;
+  if (process_) run_task([this] { process_->request_interest(*interest_); });
+}
+
+bool SubscriberHost::has_requested_interest() const {
+  const InterestPtr& held_interest = cached_epoch->state.interest;
+  return !interest_ || get_interest_id(held_interest) == get_interest_id(*interest_) ||
+         (!held_interest && !world_.old_relay_names.empty());
+}
+
 void SubscriberHost::start_process() {
   identity_.set_instance_id(std::to_string(get_incarnation()));
   process_.emplace(world_, *this, identity_, feed::RelayDirectory(world_.members), cached_epoch,
                    SubscriberProcess::Handlers{.on_epoch = [this](const auto& epoch) { cached_epoch = epoch; }});
+  if (interest_) process_->request_interest(*interest_);
 }
 
 }  // namespace clustermap::simulation::feeds

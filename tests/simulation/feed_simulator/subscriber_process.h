@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "feed/subscriber.h"
 #include "feed_simulator/service.h"
 #include "net/ed25519.h"
@@ -27,6 +29,8 @@ struct World {
   Service service;
   std::map<std::string, ListeningHost*> listeners;  // By host name.
   std::vector<net::Endpoint> members;
+  // The relays whose greetings reach the subscribers as those of release 0.5, which cannot filter.
+  std::set<std::string> old_relay_names;
   std::deque<Socket> sockets;
   std::deque<Pipe> pipes;
 };
@@ -49,10 +53,12 @@ class SubscriberProcess {
   // The host name of the feeding relay, or empty.
   const std::string& get_relay_name() const { return relay_name_; }
   void request_confirmation();
+  void request_interest(InterestPtr interest);
 
  private:
   struct Link {
     Socket& socket;
+    bool is_old_relay = false;
     FrameDecoder decoder{kMaxFrameBytes};
   };
 
@@ -81,6 +87,7 @@ class SubscriberProcess {
   feed::Subscriber subscriber_;
   feed::SubscriberStatus status_;
   std::map<feed::LinkId, std::shared_ptr<Link>> links_;
+  std::set<uint64_t> permitted_interest_ids_{0};
   std::string relay_name_;
   bool is_performing_effects_ = false;
   feed::TimePoint timer_time_ = feed::TimePoint::max();
@@ -99,6 +106,11 @@ class SubscriberHost final : public Host {
   // Running, fresh and at the service's newest epoch.
   bool is_current() const;
 
+  // Of an agent. Later processes request it too.
+  void request_interest(InterestPtr interest);
+  // Whether it holds a map of that interest, or the whole map because a relay cannot filter.
+  bool has_requested_interest() const;
+
   feed::VerifiedEpochPtr cached_epoch;
 
  private:
@@ -107,6 +119,7 @@ class SubscriberHost final : public Host {
 
   World& world_;
   pb::SubscriberHello identity_;
+  std::optional<InterestPtr> interest_;
   std::optional<SubscriberProcess> process_;
 };
 

@@ -188,6 +188,158 @@ TEST(Dispatcher, KeepsItsInvariantsInRandomRuns) {
   }
 }
 
+// A host without daemons, whose relay answers a request for an interest only at follow_interest().
+class FilteredScenario : public Scenario {
+ public:
+  FilteredScenario() {
+    for (DaemonId id = 0; id < kIdentityCount; ++id) put_daemon(id, "host1");
+    commit_epoch();
+    confirm_epochs();
+    host.has_relay = true;
+  }
+
+  // Delivers the held epoch again, with the requested interest.
+  void follow_interest() {
+    host.advance_time(1us);
+    EpochState state = delivered_epoch->state;
+    if ((state.interest = host.requested_interest.value())) {
+      state.records = filter_records(state.records, *state.interest);
+      state.sections = kFilteredSections;
+    }
+    host.dispatcher->handle_epoch(std::make_shared<feed::VerifiedEpoch>(std::move(state)));
+    host.dispatcher->handle_confirmation(host.get_time());
+    host.advance_time(1us);
+    for (auto& [id, process] : host.processes) {
+      while (host.receive_event(id)) continue;
+    }
+  }
+
+  SubscriberId attach_client(uint32_t index, SectionMask sections = kFilteredSections) {
+    Application application = make_application(false, index);
+    application.reader.requested_sections = sections;
+    const SubscriberId id = host.attach_process(application);
+    host.dispatcher->handle_confirmation(host.get_time());
+    host.advance_time(1us);
+    host.receive_event(id);
+    return id;
+  }
+
+  void detach_process(SubscriberId id) {
+    host.close_socket(id);
+    host.notice_close(id);
+  }
+
+  void advance_time(feed::Duration duration) {
+    for (; duration > 0s; duration -= 1s) {
+      host.dispatcher->record_activity();
+      host.advance_time(1s);
+    }
+  }
+
+  bool is_attached(SubscriberId id) const { return host.processes.at(id).mapping && !get_disconnect_code(id); }
+  const std::vector<std::string>& get_requested_names() const { return (*host.requested_interest)->get_client_names(); }
+};
+
+TEST(Dispatcher, DecidesNothingByClientRecordsThatItHasNotFetched) {
+  FilteredScenario scenario;
+  scenario.builder.write_record(map::make_instance_blocklist_key("vm2", "instance"), "x");
+  scenario.commit_epoch();
+  scenario.confirm_epochs();
+  scenario.attach_client(0);
+  scenario.follow_interest();
+  const SubscriberId granted_id = scenario.attach_client(1);
+  const SubscriberId fenced_id = scenario.attach_client(2);
+  const SubscriberId unknown_id = scenario.attach_client(9, kPublishedSections);
+  scenario.advance_time(4s);
+  for (const SubscriberId id : {granted_id, fenced_id, unknown_id}) {
+    EXPECT_FALSE(scenario.is_attached(id) || scenario.get_disconnect_code(id));
+  }
+  EXPECT_THAT(scenario.get_requested_names(), testing::ElementsAre("vm0", "vm1", "vm2", "vm9"));
+  scenario.follow_interest();
+  EXPECT_TRUE(scenario.is_attached(granted_id));
+  EXPECT_EQ(scenario.get_disconnect_code(fenced_id), ErrorCode::kBlocklisted);
+  EXPECT_EQ(scenario.get_disconnect_code(unknown_id), ErrorCode::kUnauthenticated);
+  EXPECT_THAT(scenario.get_requested_names(), testing::ElementsAre("vm0", "vm1"));
+}
+
+TEST(Dispatcher, ServesOnlyTheClientsOfItsInterestWhileItIsCutOff) {
+  FilteredScenario scenario;
+  const SubscriberId first_id = scenario.attach_client(0);
+  scenario.follow_interest();
+  scenario.detach_process(first_id);
+  scenario.host.has_relay = false;
+  scenario.advance_time(1min);
+  EXPECT_TRUE(scenario.is_attached(scenario.attach_client(0)));
+  EXPECT_EQ(scenario.get_disconnect_code(scenario.attach_client(1)), ErrorCode::kUnavailable);
+  EXPECT_EQ(scenario.get_disconnect_code(scenario.attach_client(0, kPublishedSections)), ErrorCode::kUnavailable);
+}
+
+// SimulatedHost fails if a departed reader keeps a generation that lacks what it took.
+TEST(Dispatcher, TakesTheUnionOfItsSubscribersAndKeepsItForTheRetention) {
+  FilteredScenario scenario;
+  const SubscriberId remaining_id = scenario.attach_client(0);
+  const SubscriberId departed_id = scenario.attach_client(1);
+  scenario.follow_interest();
+  const SubscriberId whole_map_id = scenario.attach_client(1, kPublishedSections);
+  EXPECT_FALSE(scenario.is_attached(whole_map_id));
+  scenario.follow_interest();
+  EXPECT_EQ(scenario.host.processes.at(whole_map_id).mapping.value().sections, kPublishedSections);
+
+  scenario.detach_process(whole_map_id);
+  scenario.advance_time(InterestPolicy::kRetention - 20s);
+  EXPECT_EQ(scenario.host.requested_interest, InterestPtr());
+  scenario.advance_time(40s);
+  EXPECT_THAT(scenario.get_requested_names(), testing::ElementsAre("vm0", "vm1"));
+  scenario.follow_interest();
+  scenario.detach_process(departed_id);
+  scenario.advance_time(InterestPolicy::kRetention + 20s);
+  EXPECT_THAT(scenario.get_requested_names(), testing::ElementsAre("vm0"));
+  scenario.follow_interest();
+  EXPECT_TRUE(scenario.is_attached(remaining_id));
+}
+
+TEST(Dispatcher, FetchesTheWholeMapForAnAttachedClientWhoseGrantGainsTheAccessSection) {
+  FilteredScenario scenario;
+  scenario.put_client(0, kFilteredSections);
+  scenario.commit_epoch();
+  scenario.confirm_epochs();
+  const SubscriberId id = scenario.attach_client(0, kPublishedSections);
+  scenario.follow_interest();
+  ASSERT_NE(scenario.host.requested_interest, InterestPtr());
+  scenario.put_client(0, 0);
+  scenario.delivered_epoch = scenario.builder.seal_delta();
+  scenario.follow_interest();
+  EXPECT_EQ(scenario.host.processes.at(id).mapping.value().sections, kFilteredSections);
+  scenario.follow_interest();
+  EXPECT_EQ(scenario.host.processes.at(id).mapping.value().sections, kPublishedSections);
+  EXPECT_TRUE(scenario.is_attached(id));
+}
+
+TEST(InterestPolicy, TakesTheWholeMapOnAStorageHostAndForTooManyClients) {
+  const Scenario scenario;
+  const feed::TimePoint now = scenario.host.get_time();
+  const EpochState& state = scenario.delivered_epoch->state;
+  EXPECT_FALSE(InterestPolicy("host0").choose_interest({.attached_client_names = {"vm0"}}, state, now));
+
+  std::vector<std::string> names(600);
+  for (size_t index = 0; index < names.size(); ++index) names[index] = std::string(120, 'v') + std::to_string(index);
+  const auto choose_interest = [&](InterestPolicy& policy, int first_index, int end_index, feed::Duration time) {
+    return policy.choose_interest({{names.begin() + first_index, names.begin() + end_index}}, state, now + time);
+  };
+  InterestPolicy policy("host1");
+  EXPECT_EQ(choose_interest(policy, 0, 300, 0s)->get_client_names().size(), 300U);
+  const InterestPtr interest = choose_interest(policy, 300, 600, 1s);
+  EXPECT_TRUE(interest->contains_client(names[300]) && interest->contains_client(names[599]));
+  EXPECT_LE(encode_interest(*interest).ByteSizeLong(), Interest::kMaxBytes);
+  EXPECT_FALSE(choose_interest(policy, 0, 600, 2s));
+}
+
+TEST(Interest, KnowsTheKeysOfTheMap) {
+  EXPECT_EQ(find_client_name(map::make_client_key("vm")), "vm");
+  EXPECT_EQ(find_client_name(map::make_instance_blocklist_key("vm", "instance")), "vm");
+  EXPECT_EQ(find_client_name(map::make_address_blocklist_key("10.0.0.0/8")), std::nullopt);
+}
+
 TEST(Dispatcher, DeniesNobodyForAFenceThatItReplaysWhileStale) {
   Scenario scenario;
   const SubscriberId id = scenario.attach_and_map(make_application(false, 0));

@@ -135,7 +135,12 @@ void SimulatedHost::check_mappings() const {
     for (const Mapping& mapping : process.received_mappings) {
       if (mapping.revocation_count != revocation_count_) continue;
       const EpochState& state = (*generation_)->state;
-      const Status status = feed::authorize_identity(state.records, process.reader.identity, mapping.sections);
+      const feed::Identity& identity = process.reader.identity;
+      if (state.interest) {
+        EXPECT_EQ(mapping.sections & ~kFilteredSections, 0U) << "process " << id << " can read a filtered section";
+        EXPECT_TRUE(state.interest->contains_client(identity.name)) << "the agent cannot see a fence of process " << id;
+      }
+      const Status status = feed::authorize_identity(state.records, identity, mapping.sections);
       EXPECT_TRUE(status) << "process " << id << " can read epoch " << state.epoch << ": " << status.error().message;
     }
   }
