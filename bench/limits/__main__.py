@@ -47,9 +47,11 @@ def main() -> None:
     options = parser.parse_args()
 
     if options.scenario == "vm-host":
-        interval = {} if options.filtered_interval_ms is None else {"filtered_interval_ms": options.filtered_interval_ms}
+        settings = {"relay": {"process_count": 1}}
+        if options.filtered_interval_ms is not None:
+            settings["relay"]["filtered_interval_ms"] = options.filtered_interval_ms
         with tempfile.TemporaryDirectory() as directory:
-            with Cluster(Path(directory), member_count=1, settings={"relay": {"process_count": 1} | interval}) as cluster:
+            with Cluster(Path(directory), member_count=1, settings=settings) as cluster:
                 cluster.start()
                 measure_vm_hosts(cluster, FLEETS[options.fleet], options.agents, options.rack_relays, options.duration)
         return

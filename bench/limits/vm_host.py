@@ -28,7 +28,8 @@ POOL_COUNT = 16
 VM_COUNT = 30
 RACK = "compute"
 SENDER_COUNT = 4
-COMMANDS_PER_BATCH = 5
+COMMANDS_PER_BATCH = 10
+COMMAND_PERCENTAGES = {"fence": 25, "override": 15, "reweight": 10, "new_override": 5, "quota": 3, "grant": 42}
 OFFLINE_DURATION_S = 30
 SAMPLE_INTERVAL_S = 0.05
 
@@ -110,7 +111,7 @@ def generate_commands(fleet: Fleet, sender_index: int) -> Iterator[Any]:
         return index, (kind, index) in toggled_keys
 
     while True:
-        (kind,) = random.choices(["fence", "override", "reweight", "new_override", "quota", "grant"], [25, 15, 10, 5, 3, 42])
+        (kind,) = random.choices(list(COMMAND_PERCENTAGES), list(COMMAND_PERCENTAGES.values()))
         if kind == "fence":
             index, is_added = toggle_record(kind)
             yield make_fence(index, "add" if is_added else "remove")
@@ -231,7 +232,7 @@ def measure_steady_load(cluster: Cluster, hosts: list[MeasuredHost], applied_cou
             time.sleep(random.uniform(0, SAMPLE_INTERVAL_S))
     elapsed_s = time.monotonic() - start_time
     for host, counters, samples, delays in zip(hosts, start_counters, memory_samples, delays_s):
-        cores, byte_rate, packet_rate = ((end - start) / elapsed_s for end, start in zip(host.read_counters(), counters))
+        cores, byte_rate, packet_rate = [(new - old) / elapsed_s for new, old in zip(host.read_counters(), counters)]
         host.figures |= {
             "commands_per_s": round((applied_count.value - start_count) / elapsed_s),
             "memory_mib": {"min": round(min(samples)), "peak": round(max(samples))},
@@ -248,7 +249,8 @@ def check_maps(cluster: Cluster, hosts: list[MeasuredHost]) -> None:
     first_host = hosts[0].host
     options = {"client_name": f"{first_host.agent.host}-vm-0", "socket_path": first_host.agent.directory / "absent"}
     maps = []
-    for reader in [first_host.start_reader(sections=TOPOLOGY_AND_POOLS, **options), *(host.readers[0] for host in hosts)]:
+    direct_reader = first_host.start_reader(sections=TOPOLOGY_AND_POOLS, **options)
+    for reader in [direct_reader, *(host.readers[0] for host in hosts)]:
         reader.wait_for_epoch(epoch)
         reader.call_method("save_map")
         maps.append([reader.call_method("read_saved_map", prefix=prefix) for prefix in ("t", "p")])
@@ -258,13 +260,17 @@ def check_maps(cluster: Cluster, hosts: list[MeasuredHost]) -> None:
 def measure_vm_hosts(cluster: Cluster, fleet: Fleet, programs: list[str], relay_count: int, duration_s: float) -> None:
     """Runs one host for each of `programs` side by side, below the `relay_count` relays of their rack."""
     with contextlib.ExitStack() as stack:
-        hosts = [MeasuredHost(stack.enter_context(Host(cluster, f"compute-{index}")), program) for index, program in enumerate(programs)]
+        hosts = [
+            MeasuredHost(stack.enter_context(Host(cluster, f"compute-{index}")), program)
+            for index, program in enumerate(programs)
+        ]
         for host in hosts:
             agent = host.host.agent
             agent.stop()
             shutil.rmtree(agent.cache_directory, ignore_errors=True)
             agent.log_file.unlink()
-            cluster.apply_command({"type": "agent.add", "host": agent.host, "public_key": agent.public_key, "rack": RACK})
+            fields = {"host": agent.host, "public_key": agent.public_key, "rack": RACK}
+            cluster.apply_command({"type": "agent.add"} | fields)
             for index in range(VM_COUNT):
                 host.host.grant_client(f"{agent.host}-vm-{index}")
         fill_map(cluster, fleet)

@@ -28,6 +28,7 @@ struct EpochUpdate {
   ClusterMap map;
   ClusterMap previous_map;  // That of the previous update; epoch 0 in the first.
   // Epochs may have been skipped and any record may have changed. The fields below are then not set.
+  // Without it they list every difference from `previous_map`, which on a filtered host may be several epochs older.
   bool has_gap = false;
   std::vector<DaemonId> changed_daemon_ids{};
   std::vector<PoolId> changed_pool_ids{};  // Includes pools whose overrides or acting sets changed.

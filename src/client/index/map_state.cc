@@ -1,6 +1,14 @@
 #include "client/index/map_state.h"
 
 namespace clustermap::client {
+namespace {
+
+// The delta of a trial has only writes.
+EpochNumber get_base_epoch(const Delta& delta, EpochNumber epoch) {
+  return delta.is_range() ? delta.get_base_epoch() : EpochNumber(epoch - 1);
+}
+
+}  // namespace
 
 ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch, const RecordFilter& is_skipped) {
   const auto state = std::make_shared<ClusterMap::State>(epoch->state);
@@ -19,7 +27,8 @@ ClusterMap advance_map(const ClusterMap& previous, const VerifiedEpochPtr& epoch
 
 bool updates_indexes(const ClusterMap& previous, const VerifiedEpoch& epoch) {
   const ClusterMap::State& state = previous.get_state();
-  return state.index_sources && epoch.delta && state.contents.epoch == epoch.delta->get_base_epoch() &&
+  return state.index_sources && epoch.delta &&
+         state.contents.epoch == get_base_epoch(*epoch.delta, epoch.state.epoch) &&
          state.contents.sections == epoch.state.sections;
 }
 
@@ -29,7 +38,7 @@ ClusterMap make_map(EpochState contents, std::optional<Delta> delta) {
 }
 
 bool is_successor(const ClusterMap& previous, const ClusterMap& map) {
-  return map.get_state().delta && previous.get_epoch() == map.get_state().delta->get_base_epoch() &&
+  return map.get_state().delta && previous.get_epoch() == get_base_epoch(*map.get_state().delta, map.get_epoch()) &&
          previous.get_state().contents.sections == map.get_state().contents.sections;
 }
 

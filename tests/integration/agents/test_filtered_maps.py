@@ -176,7 +176,8 @@ def test_a_filtered_cache_serves_only_its_clients_in_an_outage_and_is_no_source_
     start_vm(host, "second").wait_for_epoch(epoch)
     for text in ("is blocklisted", "has not fetched the access records"):
         wait_until(lambda: text in host.agent.log_file.read_text(), "the agent's refusal")
-    assert [(reader.get_epoch(), reader.call_method("get_status")["is_denied"]) for reader in refused] == [(0, False)] * 2
+    for reader in refused:
+        assert reader.get_epoch() == 0 and not reader.call_method("get_status")["is_denied"]
 
     host.agent.stop()
     erase_member(cluster.members[0])
@@ -291,7 +292,8 @@ def test_a_filtered_agent_works_with_the_library_the_relay_and_the_agent_of_rele
 
     def check_readers(pool_name):
         epoch = create_pool(cluster, pool_name)
-        assert read_records(old_reader.wait_until_attached(), epoch) == read_records(reader.wait_until_attached(), epoch)
+        expected_records = read_records(reader.wait_until_attached(), epoch)
+        assert read_records(old_reader.wait_until_attached(), epoch) == expected_records
 
     check_readers("filtered")
     relay = cluster.add_relay("old")
