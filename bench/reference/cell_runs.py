@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from harness.clustermapctl import Clustermapctl
+from harness import wait_until
 from reference.clustermap_runs import expect_availability, run_simulator, start_cluster
 from reference.measurement import USAGE_MARGIN_S, Result, Run
 
@@ -45,7 +45,8 @@ class Target:
     def list_setup_requests(self, variant: str) -> list[tuple[str, dict[str, object]]]:
         """Returns the paths and bodies of the POST requests that prepare the members."""
         requests: list[tuple[str, dict[str, object]]] = [
-            (f"/v1/members/{member_id}", {"site": site}) for member_id, site in MEMBER_SITES.items()
+            (f"/v1/members/{member_id}", {"site": site, "leader_priority": 2 if member_id == 1 else 1})
+            for member_id, site in MEMBER_SITES.items()
         ]
         if variant == "site" and self.assignment_budget:
             requests.append(("/v1/budget", dict(self.assignment_budget)))
@@ -72,10 +73,8 @@ def measure_target(run: Run, target: Target, variant: str, further_arguments: li
     run = dataclasses.replace(run, uses_agents=True, subscriber_count=target.daemon_count + SAMPLE_CLIENT_COUNT)
     with start_cluster(run) as cluster:
         for path, body in target.list_setup_requests(variant):
-            response = cluster.wait_for_leader().send_request("POST", path, body)
-            assert response.status == 200, response
-        if cluster.wait_for_leader().id != 1:
-            Clustermapctl(cluster).run_command("leader transfer 1")
+            wait_until(lambda: cluster.wait_for_leader().send_request("POST", path, body).status == 200, path)
+        wait_until(lambda: cluster.wait_for_leader().id == 1, "the leadership of member 1")
 
         def fail_site_members(simulator: "subprocess.Popen[str]") -> None:
             assert simulator.stdout is not None
