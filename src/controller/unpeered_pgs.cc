@@ -102,20 +102,26 @@ EpochNumber get_end_epoch(const ActingSetHistory* history, EpochNumber first_epo
   return history == nullptr ? first_epoch : std::max(first_epoch, history->end_epoch);
 }
 
+void add_pg(pb::ControllerAnswer::UnpeeredPgs& pgs, const fb::Pool& pool, uint32_t pg, ActingSetState state) {
+  pgs.set_has_leased_pg(pgs.has_leased_pg() || state == ActingSetState::kLeased);
+  if (state != ActingSetState::kMayServe) return;
+  pgs.set_count(pgs.count() + 1);
+  if (pgs.first_pgs_size() == kMaxNamedPgCount) return;
+  pb::ControllerAnswer::UnpeeredPgs::Pg& named = *pgs.add_first_pgs();
+  named.set_pool(pool.name()->str());
+  named.set_pg(pg);
+}
+
 pb::ControllerAnswer::UnpeeredPgs classify_pgs(const RecordReader& records, const pb::ControllerQuery::Peering& query,
                                                const auto& get_worst_state) {
   pb::ControllerAnswer::UnpeeredPgs answer;
   for (const uint32_t pool_id : query.pool_ids()) {
     const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_id));
+    pb::ControllerAnswer::UnpeeredPgs& pool_pgs = (*answer.mutable_pools())[pool_id];
     for (uint32_t pg = 0; pool != nullptr && pg < pool->pg_count(); ++pg) {
       const ActingSetState state = get_worst_state({pool_id, pg});
-      answer.set_has_leased_pg(answer.has_leased_pg() || state == ActingSetState::kLeased);
-      if (state != ActingSetState::kMayServe) continue;
-      answer.set_count(answer.count() + 1);
-      if (answer.first_pgs_size() == kMaxNamedPgCount) continue;
-      pb::ControllerAnswer::UnpeeredPgs::Pg& named = *answer.add_first_pgs();
-      named.set_pool(pool->name()->str());
-      named.set_pg(pg);
+      add_pg(answer, *pool, pg, state);
+      add_pg(pool_pgs, *pool, pg, state);
     }
   }
   return answer;
@@ -175,8 +181,7 @@ UnpeeredPgTracker::Answer UnpeeredPgTracker::find_unpeered_pgs(const StatusTable
   const EpochNumber min_held_epoch = classifier.get_min_held_epoch();
   const auto clean_epochs = collect_last_clean_epochs(table);
   Answer result;
-  uint64_t undecided_count = 0;
-  size_t missing_count = 0;
+  std::map<PoolId, uint64_t> undecided_counts;
   const auto get_worst_state = [&](std::pair<uint32_t, uint32_t> id) {
     if (const auto entry = pgs_.find(id); entry != pgs_.end()) {
       if (entry->second.peered_epoch >= query.epoch()) return ActingSetState::kStopped;
@@ -189,13 +194,18 @@ UnpeeredPgTracker::Answer UnpeeredPgTracker::find_unpeered_pgs(const StatusTable
     const ActingSetHistory* history = find_history(histories_, id, first_epoch);
     const EpochNumber end_epoch = get_end_epoch(history, first_epoch);
     if (end_epoch >= query.epoch()) return classifier.get_worst_state(history, first_epoch);
-    ++undecided_count;
-    if ((is_reported || !are_reports_pending) && ++missing_count <= kMaxMissingHistoryCount)
-      result.missing_histories[id.first].push_back({id.second, end_epoch});
+    ++undecided_counts[id.first];
+    if (is_reported || !are_reports_pending) result.missing_histories[id.first].push_back({id.second, end_epoch});
     return ActingSetState::kMayServe;
   };
   result.pgs = classify_pgs(records, query, get_worst_state);
-  if (result.pgs.count() > undecided_count) result.missing_histories.clear();
+  size_t remaining_count = kMaxMissingHistoryCount;
+  for (auto& [pool_id, pgs] : result.missing_histories) {
+    const bool is_blocked = result.pgs.pools().at(pool_id).count() > undecided_counts[pool_id];
+    pgs.resize(is_blocked ? 0 : std::min(pgs.size(), remaining_count));
+    remaining_count -= pgs.size();
+  }
+  std::erase_if(result.missing_histories, [](const auto& entry) { return entry.second.empty(); });
   return result;
 }
 

@@ -12,7 +12,7 @@ class UnpeeredPgTracker {
  public:
   struct Answer {
     pb::ControllerAnswer::UnpeeredPgs pgs;
-    // Some of `pgs`, whose histories may exempt them. Empty if one of `pgs` is known not to be exempt.
+    // Some of `pgs`, whose histories may exempt them. Omits a pool with a PG that is known not to be exempt.
     std::map<PoolId, std::vector<PgSinceEpoch>> missing_histories;
   };
 

@@ -11,6 +11,7 @@ void handle_routed_message(Components& parts, const pb::RoutedMessage& routed) {
   pb::GatewayMessage message;
   if (!parse_message(routed.payload(), message)) return;
   if (message.has_relay_answer()) {
+    parts.barriers.handle_answer(routed.source(), message.relay_answer());
     parts.relays.handle_answer(routed.source(), message.relay_answer());
   } else if (message.has_controller_warnings()) {
     parts.health.set_controller_warnings(message.controller_warnings());
@@ -33,19 +34,17 @@ void handle_routed_message(Components& parts, const pb::RoutedMessage& routed) {
 ReplicaClient::Handlers make_replica_handlers(Components& parts) {
   ReplicaClient::Handlers handlers;
   handlers.on_snapshot = [&parts] {
-    parts.daemon_processes.handle_snapshot(parts.replica.get_state(), os::BootClock::now());
-    parts.declaration_poller.start_poll();
-    parts.grant_history.handle_snapshot(parts.replica.get_state());
+    parts.barriers.handle_snapshot();
     parts.pool_history.handle_snapshot();
     parts.workers.reload_records();
+    parts.watches.handle_snapshot();
     parts.epoch_waiters.notify_waiters(parts.replica.get_state().epoch);
   };
   handlers.on_update = [&parts](const pb::StateUpdate& update) {
-    parts.daemon_processes.handle_delta(parts.replica.get_state(), update.delta(), os::BootClock::now());
-    parts.declaration_poller.start_poll();
-    parts.grant_history.handle_delta(parts.replica.get_state(), update.delta());
+    parts.barriers.handle_delta(update.delta());
     parts.pool_history.handle_delta(update.delta());
     parts.workers.refresh_records();
+    parts.watches.handle_delta(update.delta());
     parts.epoch_waiters.notify_waiters(parts.replica.get_state().epoch);
   };
   handlers.on_status = [&parts] { parts.quorum_gate.handle_status(); };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/barrier/declaration_poller.h"
+#include "gateway/barrier/barrier_table.h"
 #include "gateway/routes/services.h"
 
 namespace clustermap::gateway {
@@ -16,16 +16,14 @@ struct Components {
   const Settings settings;
   net::TlsContext tls;
   Metrics metrics;
-  DaemonProcesses daemon_processes;
   ReplicaClient replica;
   WorkerPool workers;
   QuorumGate quorum_gate;
   Submitter submitter;
   FaultTracker faults;
   RelayQueries relays;
-  GrantHistory grant_history{std::bind_front(&ReplicaClient::send_request, &replica)};
-  DeclarationPoller declaration_poller{daemon_processes, relays};
   ControllerQueries controller;
+  BarrierTable barriers{loop, replica, controller};
   HealthMonitor health;
   EpochWaiters epoch_waiters;
   net::BackgroundThread background;  // Must not wait for the disk, because /metrics needs it.
@@ -33,6 +31,7 @@ struct Components {
   net::BackgroundThread backup_thread{loop};
   Planner planner;
   PoolHistory pool_history;
+  FilteredWatches watches{loop, replica, pool_history};
   HistoryReader history;
   Router router;
   HttpServer server;

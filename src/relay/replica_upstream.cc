@@ -5,6 +5,7 @@
 #include <random>
 
 #include "canary/past_states.h"
+#include "feed/name_hash.h"
 #include "feed/notice_age.h"
 #include "protocol/revocations.h"
 
@@ -175,12 +176,23 @@ void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
   replica_.answer_gateway(message.source(), answer);
 }
 
+pb::HeldEpochs ReplicaUpstream::poll_held_epochs(const pb::HeldEpochQuery& query) {
+  publisher_.poll_barrier(query.epoch(), [](const feed::SessionRecord&) {});
+  std::vector<feed::HeldEpoch> daemons;
+  publisher_.get_sessions().visit_daemons([&daemons](const feed::SessionRecord& daemon) {
+    daemons.push_back({daemon.identity.daemon_id, feed::hash_name(daemon.identity.instance_id), daemon.held_epoch});
+  });
+  return held_epoch_encoder_.encode_epochs(query, daemons);
+}
+
 pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   pb::RelayAnswer answer;
   answer.set_query_id(query.query_id());
   answer.set_member_process_count(member_process_count_);
   // A relay that has outlived a restore may hold epochs of the discarded history.
-  if (query.has_barrier_epoch() && replica_.is_state_verified()) {
+  if (query.has_held_epochs() && replica_.is_state_verified()) {
+    *answer.mutable_held_epochs() = poll_held_epochs(query.held_epochs());
+  } else if (query.has_barrier_epoch() && replica_.is_state_verified()) {
     publisher_.poll_barrier(query.barrier_epoch(), [&](const feed::SessionRecord& daemon) {
       pb::RelayAnswer::Session& session = *answer.add_sessions();
       session.set_daemon_id(daemon.identity.daemon_id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "feed/held_epochs.h"
 #include "feed/publisher/publisher.h"
 #include "relay/canary_gate.h"
 #include "relay/canary_link.h"
@@ -52,6 +53,7 @@ class ReplicaUpstream final : public feed::Upstream {
   void handle_verdict(const CanaryGate::Verdict& verdict);
   void send_read_barrier();
   void handle_query(const pb::RoutedMessage& message);
+  pb::HeldEpochs poll_held_epochs(const pb::HeldEpochQuery& query);
   pb::RelayAnswer answer_query(const pb::RelayQuery& query);
   void flush_notices();
   void answer_clock_probe(const pb::RoutedMessage::Address& controller, uint64_t clock_probe_ns);
@@ -63,6 +65,7 @@ class ReplicaUpstream final : public feed::Upstream {
   bool is_loading_good_epoch_ = false;
   ReplicaClient replica_;
   InstanceReporter instances_;
+  feed::HeldEpochEncoder held_epoch_encoder_;
   std::vector<std::function<void()>> barrier_handlers_;
   // Every admission needs a barrier, so those of a reconnect storm must share them.
   TokenBucket barrier_bucket_{250, 8};

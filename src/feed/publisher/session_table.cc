@@ -226,7 +226,7 @@ void SessionTable::record_held_epoch(SessionRecord& daemon, EpochNumber epoch) {
 void SessionTable::recheck_held_epochs(EpochNumber epoch) {
   for (auto entry = find_first({.kind = Kind::kDaemon}); entry != index_.end(); ++entry) {
     SessionRecord& daemon = **entry;
-    if (daemon.held_epoch < epoch && epoch <= daemon.claimed_epoch) record_held_epoch(daemon, daemon.claimed_epoch);
+    if (daemon.held_epoch < std::min(epoch, daemon.claimed_epoch)) record_held_epoch(daemon, daemon.claimed_epoch);
   }
 }
 

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <set>
-
-#include "gateway/barrier/daemon_processes.h"
-#include "protocol/relay_control.pb.h"
+#include "gateway/barrier/process_summary.h"
 
 namespace clustermap::gateway {
 
@@ -23,43 +20,43 @@ namespace clustermap::gateway {
 // Once condition 3 has held for a process, neither 2 nor 4 waits for its later declaration.
 class Barrier {
  public:
-  // The epoch is chosen before `now`. `processes` must outlive the barrier.
-  Barrier(const DaemonProcesses& processes, feed::TimePoint now);
+  // `epoch` is chosen before `now`, when the map is at `current_epoch`. 0 stands for any epoch.
+  Barrier(EpochNumber epoch, EpochNumber current_epoch, feed::TimePoint now)
+      : epoch_(std::max<EpochNumber>(epoch, 1)),
+        start_epoch_(current_epoch),
+        start_time_(now),
+        confirmation_time_(now) {}
 
-  void record_confirmation(DaemonId id, const std::string& instance_id, feed::TimePoint now);
-  // Takes the changes of `processes`. Call it at intervals below DaemonProcesses::kStopDelay.
-  void update_processes();
+  EpochNumber get_epoch() const { return epoch_; }
+  feed::TimePoint get_start_time() const { return start_time_; }
+  // Call it with each result of DaemonProcesses::record_held_epochs().
+  void record_confirmations(const DaemonProcesses::Confirmations& confirmations, feed::TimePoint now);
 
-  // Condition 1.
-  std::set<DaemonId> list_pending_daemons() const;
-  bool has_pending_daemons() const { return !pending_instances_.empty(); }
+  // Condition 1. Every list ascends.
+  bool has_pending_daemons(const ProcessSummary& summary) const;
+  std::vector<DaemonId> list_pending_daemons(const ProcessSummary& summary) const;
   // Condition 2: the time from which it holds, and the daemons of those processes.
-  feed::TimePoint get_stop_time() const;
-  std::set<DaemonId> list_stopping_daemons() const;
-  // Condition 3 holds if the query has no pool, or if the controller finds no unpeered PG for it.
-  pb::ControllerQuery::Peering make_peering_query(const RecordReader& records) const;
-  // Call it if condition 3 holds for `query`, the current result of make_peering_query().
-  void record_peering(const pb::ControllerQuery::Peering& query);
+  feed::TimePoint get_stop_time(const ProcessSummary& summary) const;
+  std::vector<DaemonId> list_stopping_daemons(const ProcessSummary& summary) const;
+  // Call it if condition 3 holds for the processes of `summary`, whose map is at `current_epoch`.
+  void record_peering(const ProcessSummary& summary, EpochNumber current_epoch);
   // From then on, no primary has a lease that a pending daemon granted before its confirmation.
   feed::TimePoint get_lease_expiry_time() const { return confirmation_time_ + DaemonProcesses::kStopDelay; }
   // Condition 4 holds from get_stop_time() if the result is empty.
-  std::set<DaemonId> list_daemons_without_declaration() const;
+  const std::set<DaemonId>& list_daemons_without_declaration(const ProcessSummary& summary) const;
 
  private:
-  using Process = DaemonProcesses::Process;
-  using ProcessId = std::pair<DaemonId, std::string>;
+  bool is_stopping(const ProcessSummary::Stop& stop) const;
+  // Whether it is unconfirmed, and was declared stopped before condition 3 held for it.
+  bool needs_declaration(const ProcessSummary::Stop& stop) const;
 
-  // The daemons of the unconfirmed processes whose declaration is pending.
-  std::set<DaemonId> list_declared_daemons() const;
-
-  const DaemonProcesses& processes_;
-  const feed::TimePoint start_time_;
+  EpochNumber epoch_;
+  EpochNumber start_epoch_;
+  feed::TimePoint start_time_;
   feed::TimePoint confirmation_time_;  // The latest of a daemon that was pending.
-  std::map<DaemonId, std::string> pending_instances_;
-  std::map<ProcessId, Process> stopping_processes_;
-  std::set<ProcessId> confirmed_ids_;
-  std::set<ProcessId> superseded_ids_;  // Condition 3 has held while these were down and unconfirmed.
-  std::set<DaemonId> confirmed_pending_ids_;
+  // Ascending. Condition 3 has held in these epochs, each time for other processes.
+  std::vector<EpochNumber> peered_epochs_;
+  uint64_t peered_hash_sum_ = 0;  // Of the processes in the last of them.
 };
 
 }  // namespace clustermap::gateway

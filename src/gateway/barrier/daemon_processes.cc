@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include "feed/name_hash.h"
+#include "map/alive_epochs.h"
 #include "map/copies.h"
 #include "map/keys.h"
 #include "map/serving.h"
@@ -19,6 +21,7 @@ std::optional<DaemonId> parse_daemon_key(std::string_view key) {
 }  // namespace
 
 void DaemonProcesses::handle_snapshot(const EpochState& state, feed::TimePoint now) {
+  for (const auto& [key, progress] : progress_index_) progress->held_epoch = 0;
   std::set<DaemonId> ids = undecodable_ids_;
   for (const auto& [id, process] : latest_) ids.insert(id);
   state.records.scan_records(map::kDaemonPrefix, {}, [&ids](std::string_view key, std::string_view) {
@@ -35,7 +38,6 @@ void DaemonProcesses::handle_snapshot(const EpochState& state, feed::TimePoint n
 }
 
 void DaemonProcesses::handle_delta(const EpochState& state, const pb::EpochDelta& delta, feed::TimePoint now) {
-  while (!recently_down_.empty() && recently_down_.front().down_time + kStopDelay <= now) recently_down_.pop_front();
   bool repairs_record = false;
   for (const pb::Write& write : delta.writes()) {
     const std::optional<DaemonId> id = parse_daemon_key(write.key());
@@ -49,20 +51,39 @@ void DaemonProcesses::handle_delta(const EpochState& state, const pb::EpochDelta
   handle_snapshot(state, now);
 }
 
-void DaemonProcesses::record_held_epochs(const pb::RelayAnswer& answer, feed::TimePoint now) {
-  for (const pb::RelayAnswer::Session& session : answer.sessions()) {
-    const auto id = declarations_.lagging_ids.find(session.daemon_id());
-    if (id != declarations_.lagging_ids.end() && session.epoch() >= declarations_.epoch &&
-        session.instance_id() == latest_.at(*id).instance_id)
-      declarations_.lagging_ids.erase(id);
+DaemonProcesses::Confirmations DaemonProcesses::record_held_epochs(std::span<const feed::HeldEpoch> daemons,
+                                                                   feed::TimePoint now) {
+  Confirmations confirmations;
+  for (const feed::HeldEpoch& daemon : daemons) {
+    const auto entry = progress_index_.find(std::pair(daemon.daemon_id, daemon.instance_hash));
+    if (entry == progress_index_.end() || daemon.epoch <= entry->second->held_epoch) continue;
+    Progress& progress = *entry->second;
+    const EpochNumber previous_epoch = std::exchange(progress.held_epoch, daemon.epoch);
+    if (progress.boot_epoch == 0) continue;
+    EpochNumber& boot_epoch = confirmations.try_emplace({previous_epoch, daemon.epoch}, UINT64_MAX).first->second;
+    boot_epoch = std::min(boot_epoch, progress.boot_epoch);
+    if (daemon.epoch >= declarations_.epoch) declarations_.lagging_ids.erase(daemon.daemon_id);
   }
   update_declarations(now);
+  return confirmations;
+}
+
+void DaemonProcesses::discard_stopped_processes(feed::TimePoint start_time) {
+  while (!recently_down_.empty() && recently_down_.front().down_time + kStopDelay <= start_time)
+    recently_down_.pop_front();
+  if (progress_index_.size() > 2 * (latest_.size() + recently_down_.size() + declarations_.processes.size()))
+    absl::erase_if(progress_index_, [](const auto& entry) { return entry.second.use_count() == 1; });
+}
+
+std::shared_ptr<DaemonProcesses::Progress> DaemonProcesses::find_or_add_progress(DaemonId id,
+                                                                                 std::string_view instance_id) {
+  std::shared_ptr<Progress>& progress = progress_index_[{id, feed::hash_name(instance_id)}];
+  if (!progress) progress = std::make_shared<Progress>();
+  return progress;
 }
 
 void DaemonProcesses::add_declaration(const Process& process, EpochNumber epoch) {
-  Process& declared = declarations_.processes.emplace_back(process);
-  declared.is_declared_stopped = true;
-  declared.declaration_epoch = epoch;
+  declarations_.processes.emplace_back(process).declaration_epoch = epoch;
 }
 
 void DaemonProcesses::update_declarations(feed::TimePoint now) {
@@ -85,7 +106,7 @@ void DaemonProcesses::update_declarations(feed::TimePoint now) {
     }
     if (declarations_.epoch == 0) return;
     for (const auto& [id, process] : latest_) {
-      if (process.is_up) declarations_.lagging_ids.insert(id);
+      if (process.is_up && process.progress->held_epoch < declarations_.epoch) declarations_.lagging_ids.insert(id);
     }
   }
 }
@@ -103,11 +124,12 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   const bool is_marked_down = process.is_up && !(is_same_process && daemon->up());
   if (is_marked_down) {
     process.down_epoch = state.epoch;
+    process.progress->boot_epoch = 0;
     declarations_.lagging_ids.erase(id);
   }
   if (is_marked_down || is_declared_stopped) {
     process.down_time = now;
-    recently_down_.emplace_back(process).is_declared_stopped = is_declared_stopped;
+    recently_down_.emplace_back(process).declaration_epoch = is_declared_stopped ? state.epoch : EpochNumber(0);
   }
   if (is_declared_stopped && (daemon == nullptr || map::is_declared_stopped(*daemon)))
     add_declaration(process, state.epoch);
@@ -117,6 +139,14 @@ void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::
   }
   process.instance_id = map::to_view(daemon->instance_id());
   process.is_up = daemon->up();
+  process.progress = find_or_add_progress(id, process.instance_id);
+  // A second boot of the same process must not exempt it from a barrier that waits for it.
+  if (process.is_up && process.progress->boot_epoch == 0)
+    process.progress->boot_epoch = std::max<uint64_t>(daemon->up_from_epoch(), 1);
+  // A process serves only once it holds its boot, and confirms as alive only an epoch that it holds.
+  if (!process.is_up)
+    process.min_serving_epoch =
+        std::max<uint64_t>(daemon->up_from_epoch(), map::find_alive_through_epoch(state.records, id));
   process.may_serve_stale_map = map::may_serve_stale_map(*daemon);
   // A snapshot shows a process that was marked lost in a skipped epoch.
   if (!is_same_process && daemon->serves_by_peering() && daemon->down_reason() != fb::DownReason::Shutdown &&

@@ -9,7 +9,7 @@ namespace clustermap::gateway {
 
 using namespace std::chrono_literals;
 
-constexpr auto kFirstRepeatInterval = 5ms;
+constexpr Backoff kRepeatBackoff{5ms, 160ms};
 // Each query makes every relay send its sessions through the replicas.
 constexpr size_t kMaxQueryCount = 128;
 constexpr ptrdiff_t kMaxPrincipalQueryCount = 64;
@@ -34,15 +34,16 @@ Status RelayQueries::start_query(const std::string& principal, pb::RelayQuery qu
   if (!can_start_query(principal)) {
     return Error{
         ErrorCode::kOverloaded,
-        fmt::format("the barrier and session requests in progress have reached {} for this principal or {} in total",
-                    kMaxPrincipalQueryCount, kMaxQueryCount)};
+        fmt::format(
+            "the session lists and feature checks in progress have reached {} for this principal or {} in total",
+            kMaxPrincipalQueryCount, kMaxQueryCount)};
   }
   query.set_query_id(next_query_id_++);
   Query& entry = queries_.try_emplace(query.query_id(), loop_).first->second;
   entry.principal = principal;
   entry.message = std::move(query);
   entry.collector = std::move(collector);
-  repeat_query(entry, kFirstRepeatInterval);
+  repeat_query(entry, kRepeatBackoff.initial);
   return {};
 }
 
@@ -129,8 +130,7 @@ void RelayQueries::repeat_query(Query& query, net::Clock::duration interval) {
   }
   query.collector->update_query(query.message);
   send_query(query.message);
-  const auto next_interval =
-      Backoff{kFirstRepeatInterval, query.collector->get_max_interval()}.get_next_delay(interval);
+  const auto next_interval = kRepeatBackoff.get_next_delay(interval);
   query.timer.start_once(interval, [this, &query, next_interval] { repeat_query(query, next_interval); });
 }
 

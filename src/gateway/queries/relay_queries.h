@@ -21,11 +21,10 @@ class RelayQueries {
    public:
     virtual ~Collector() = default;
     virtual bool add_answer(const ProcessId& process_id, const pb::RelayAnswer& answer) = 0;
-    // Called before each transmission of the query: at once, then at intervals from 5 ms to get_max_interval().
+    // Called before each transmission of the query: at once, then at intervals from 5 to 160 ms.
     virtual bool check_completion(net::Clock::duration elapsed_time) = 0;
     // Called after check_completion(), to change `query` for the next transmission.
     virtual void update_query(pb::RelayQuery& /*query*/) {}
-    virtual net::Clock::duration get_max_interval() const { return std::chrono::milliseconds(160); }
   };
 
   RelayQueries(net::EventLoop& loop, ReplicaClient& replica);

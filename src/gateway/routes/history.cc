@@ -11,18 +11,20 @@
 namespace clustermap::gateway {
 namespace {
 
+// A page of recent epochs is written on the event loop up to this size of its changes.
+constexpr size_t kMaxRecentPageBytes = 64 << 10;
+
 enum class Detail : uint8_t { kSummary, kChanges, kPreviousItems };
 
 struct EpochQuery {
   Detail detail = Detail::kChanges;
   uint32_t limit = 1;
-  std::set<std::string, std::less<>> kinds{};  // Empty means all.
-  std::string name{};                          // Empty means all.
-  std::string prefix{};                        // Of the name.
-  bool has_current_pool_names = false;         // Otherwise each pool has the name that it had in the epoch.
-  net::Clock::time_point deadline{};           // Of the wait for the first matching epoch.
+  ChangeFilter filter{};
+  bool has_current_pool_names = false;  // Otherwise each pool has the name that it had in the epoch.
+  net::Clock::time_point deadline{};    // Of the wait for the first matching epoch.
 
-  bool has_filter() const { return !kinds.empty() || !name.empty() || !prefix.empty(); }
+  // FilteredWatches has the names that the pools had in each epoch.
+  bool is_indexed() const { return !filter.is_empty() && !has_current_pool_names; }
 };
 
 // Describes the consecutive epochs of one page. The changes of one epoch can be megabytes, so they are written as text
@@ -46,9 +48,7 @@ class EpochWriter {
 
   // Returns a JSON object, or nullopt if the query's filter selects no change of `delta`.
   std::optional<std::string> describe_epoch(const pb::EpochDelta& delta) {
-    std::string text = fmt::format(R"({{"epoch":{},"hash":"{}","parent_hash":"{}","change_count":{})", delta.epoch(),
-                                   encode_hex(delta.hash()), encode_hex(delta.parent_hash()), delta.writes_size());
-    if (query_.detail == Detail::kSummary) return text + '}';
+    if (query_.detail == Detail::kSummary) return format_summary(delta) + '}';
     pools_.enter_epoch(delta);
     map::JsonWriter writer;
     writer.begin_array();
@@ -64,23 +64,39 @@ class EpochWriter {
       if (has_previous) previous->second = get_written_value(write);
     }
     writer.end_array();
-    if (query_.has_filter() && writer.get_text() == "[]") return std::nullopt;
-    return text.append(R"(,"changes":)").append(writer.get_text()) + '}';
+    if (!query_.filter.is_empty() && writer.get_text() == "[]") return std::nullopt;
+    return format_changes(delta, writer);
+  }
+
+  // Returns a JSON object with the changes at `indexes`. The query must not need previous items.
+  std::string describe_changes(const FilteredWatches::RecentEpoch& epoch, std::span<const int> indexes) {
+    pools_.enter_epoch(epoch.delta);
+    map::JsonWriter writer;
+    writer.begin_array();
+    for (const int index : indexes) write_change(writer, epoch.delta.writes(index), epoch.changes[index].name, nullptr);
+    writer.end_array();
+    return format_changes(epoch.delta, writer);
   }
 
  private:
-  bool matches_kinds(std::string_view key) const {
-    const map::ItemType* type = map::find_item_type(key);
-    return query_.kinds.empty() || (type != nullptr && query_.kinds.contains(type->kind));
+  static std::string format_summary(const pb::EpochDelta& delta) {
+    return fmt::format(R"({{"epoch":{},"hash":"{}","parent_hash":"{}","change_count":{})", delta.epoch(),
+                       encode_hex(delta.hash()), encode_hex(delta.parent_hash()), delta.writes_size());
   }
 
-  // The filter's name selects the records whose names start with those words, and the rename of a pool by both names.
+  static std::string format_changes(const pb::EpochDelta& delta, const map::JsonWriter& changes) {
+    return format_summary(delta).append(R"(,"changes":)").append(changes.get_text()) + '}';
+  }
+
+  bool matches_kinds(std::string_view key) const {
+    const map::ItemType* type = map::find_item_type(key);
+    return query_.filter.matches_kind(type == nullptr ? "" : type->kind);
+  }
+
+  // The rename of a pool matches by both names.
   bool matches_name(std::string_view key, std::string_view name) const {
-    const auto matches = [this](std::string_view text) {
-      return text.starts_with(query_.prefix) &&
-             (query_.name.empty() || text == query_.name || text.starts_with(query_.name + ' '));
-    };
-    return matches(name) || (key.starts_with(map::kPoolPrefix) && matches(pools_.find_replaced_name(key)));
+    return query_.filter.matches_name(name) ||
+           (key.starts_with(map::kPoolPrefix) && query_.filter.matches_name(pools_.find_replaced_name(key)));
   }
 
   void write_change(map::JsonWriter& writer, const pb::Write& write, std::string_view name,
@@ -126,6 +142,13 @@ Error make_trimmed_error(EpochNumber epoch, EpochNumber oldest_epoch) {
           fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)};
 }
 
+Response render_page(const EpochState& state, bool is_stale, std::span<const std::string> items, EpochNumber next_epoch,
+                     EpochNumber oldest_epoch) {
+  return merge_json_response(describe_state(state, is_stale),
+                             fmt::format(R"({{"items":[{}],"next_cursor":"{}","oldest_epoch":{}}})",
+                                         fmt::join(items, ","), next_epoch, oldest_epoch));
+}
+
 // Sets `resume_epoch` to the next epoch if the page has no item.
 Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first_epoch, const EpochQuery& query,
                        const std::shared_ptr<std::optional<EpochNumber>>& resume_epoch, PastPools& pools,
@@ -144,9 +167,34 @@ Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first
     ++count;
   }
   if (items.empty() && count > 0 && !pools.is_incomplete()) *resume_epoch = first_epoch + count;
-  return merge_json_response(describe_state(state, is_stale),
-                             fmt::format(R"({{"items":[{}],"next_cursor":"{}","oldest_epoch":{}}})",
-                                         fmt::join(items, ","), first_epoch + count, oldest_epoch));
+  return render_page(state, is_stale, items, first_epoch + count, oldest_epoch);
+}
+
+// Returns nullopt if the page needs the replica's history, or its first epoch is large.
+std::optional<Response> render_recent_epochs(const HistoryServices& services, bool is_stale, EpochNumber first_epoch,
+                                             const EpochQuery& query) {
+  const EpochState& state = services.replica.get_state();
+  const EpochNumber oldest_epoch = services.watches.get_oldest_epoch();
+  if (!query.is_indexed() || query.detail != Detail::kChanges || oldest_epoch == 0) return std::nullopt;
+  const std::shared_ptr<PastPools> pools = services.pool_history.make_past_pools();
+  EpochWriter writer(state.records, *pools, query, {});
+  std::vector<std::string> items;
+  size_t byte_count = 0;
+  EpochNumber epoch = first_epoch;
+  for (; epoch < first_epoch + query.limit; ++epoch) {
+    const FilteredWatches::RecentEpoch* recent = services.watches.find_epoch(epoch);
+    if (recent == nullptr) break;
+    std::vector<int> indexes;
+    for (int index = 0; index < recent->delta.writes_size(); ++index) {
+      if (!query.filter.matches_change(recent->changes[index])) continue;
+      indexes.push_back(index);
+      byte_count += recent->delta.writes(index).key().size() + recent->delta.writes(index).value().size();
+    }
+    if (byte_count > kMaxRecentPageBytes) break;
+    if (!indexes.empty()) items.push_back(writer.describe_changes(*recent, indexes));
+  }
+  if ((items.empty() && first_epoch <= state.epoch) || pools->is_incomplete()) return std::nullopt;
+  return render_page(state, is_stale, items, epoch, oldest_epoch);
 }
 
 using EpochRenderer = std::function<Response(const EpochState&, PastPools&, const pb::ReplicaEvent&)>;
@@ -181,6 +229,8 @@ void send_epochs(const HistoryServices& services, const ExchangePtr& exchange, c
   // Quorum may have been lost during a long poll.
   const bool is_stale = exchange->is_stale || services.replica.is_stale();
   if (is_stale && exchange->parameters.contains("consistency")) return send_error(*exchange, make_no_quorum_error());
+  if (auto response = render_recent_epochs(services, is_stale, first_epoch, query))
+    return exchange->send_response(*std::move(response));
   const auto resume_epoch = std::make_shared<std::optional<EpochNumber>>();
   read_epochs(
       services, exchange, query, first_epoch,
@@ -195,16 +245,19 @@ void send_epochs(const HistoryServices& services, const ExchangePtr& exchange, c
 
 void wait_for_epochs(const HistoryServices& services, const ExchangePtr& exchange, const EpochQuery& query,
                      EpochNumber first_epoch) {
-  const auto send_page = [&services, exchange, query, first_epoch] {
-    send_epochs(services, exchange, query, first_epoch);
+  const auto send_page = [&services, exchange, query](EpochNumber epoch) {
+    send_epochs(services, exchange, query, epoch);
   };
-  if (first_epoch <= services.replica.get_state().epoch) return send_page();
   const auto wait_time = std::chrono::ceil<std::chrono::milliseconds>(query.deadline - net::Clock::now());
-  services.epoch_waiters.wait_for_epoch(first_epoch, std::max(wait_time, {}), send_page);
+  if (query.is_indexed() && wait_time.count() > 0)
+    return services.watches.wait_for_match(query.filter, first_epoch, wait_time, send_page);
+  if (first_epoch <= services.replica.get_state().epoch) return send_page(first_epoch);
+  services.epoch_waiters.wait_for_epoch(first_epoch, std::max(wait_time, {}), std::bind_front(send_page, first_epoch));
 }
 
 EpochQuery parse_epoch_query(Parameters& parameters) {
-  EpochQuery query{.limit = get_limit(parameters), .name = parameters["name"], .prefix = parameters["prefix"]};
+  EpochQuery query{.limit = get_limit(parameters),
+                   .filter = {.name = parameters["name"], .prefix = parameters["prefix"]}};
   query.deadline =
       net::Clock::now() + std::chrono::milliseconds(find_integer(parameters, "wait_ms", 0, 60'000).value_or(0));
   for (const absl::string_view text : absl::StrSplit(parameters["kind"], ',', absl::SkipEmpty())) {
@@ -212,12 +265,12 @@ EpochQuery parse_epoch_query(Parameters& parameters) {
     if (!map::is_item_kind(kind)) {
       throw_invalid_parameter("kind", fmt::format("must list kinds such as client,blocklist, not {:.64?}", kind));
     }
-    query.kinds.insert(kind);
+    query.filter.kinds.insert(kind);
   }
-  if (!get_boolean(parameters, "changes") && !query.has_filter()) query.detail = Detail::kSummary;
+  if (!get_boolean(parameters, "changes") && query.filter.is_empty()) query.detail = Detail::kSummary;
   if (get_boolean(parameters, "previous_items")) query.detail = Detail::kPreviousItems;
   // `clustermapctl undo` writes previous items back, which must reach the same pools.
-  const bool is_restorable = query.detail == Detail::kPreviousItems && !query.has_filter();
+  const bool is_restorable = query.detail == Detail::kPreviousItems && query.filter.is_empty();
   const std::string& pool_names =
       parameters.try_emplace("pool_names", is_restorable ? "current" : "epoch").first->second;
   if (pool_names != "current" && pool_names != "epoch")

@@ -19,10 +19,9 @@ std::vector<Route> make_routes(Components& parts) {
   const OperationServices operations{submissions, parts.offered_module, parts.health, parts.relays};
   const RestoreServices restores{submissions, parts.relays};
   const QueryServices queries{parts.replica, parts.workers, parts.metrics, parts.faults, parts.relays};
-  const HistoryServices history{parts.replica, parts.history, parts.pool_history, parts.epoch_waiters};
+  const HistoryServices history{parts.replica, parts.history, parts.pool_history, parts.epoch_waiters, parts.watches};
   const FaultServices faults{parts.config, parts.replica, parts.history, parts.faults};
-  const BarrierServices barriers{parts.replica, parts.relays, parts.controller, parts.daemon_processes,
-                                 parts.grant_history};
+  const BarrierServices barriers{parts.replica, parts.barriers};
   const UsageServices usage{parts.replica, parts.controller, parts.background};
   const PlanServices plans{parts.replica, parts.planner};
   const InstanceServices instances{parts.replica, parts.instances};

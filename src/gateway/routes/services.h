@@ -1,14 +1,14 @@
 #pragma once
 
 #include "config/config.h"
-#include "gateway/barrier/daemon_processes.h"
-#include "gateway/barrier/grant_history.h"
+#include "gateway/barrier/barrier_table.h"
 #include "gateway/commands/offered_module.h"
 #include "gateway/commands/planner.h"
 #include "gateway/commands/submitter.h"
 #include "gateway/health/health.h"
 #include "gateway/health/metrics.h"
 #include "gateway/history/epoch_waiters.h"
+#include "gateway/history/filtered_watches.h"
 #include "gateway/history/history_reader.h"
 #include "gateway/history/pool_history.h"
 #include "gateway/http/http_server.h"
@@ -62,6 +62,7 @@ struct HistoryServices {
   HistoryReader& history;
   PoolHistory& pool_history;
   EpochWaiters& epoch_waiters;
+  FilteredWatches& watches;
 };
 
 struct FaultServices {
@@ -73,10 +74,7 @@ struct FaultServices {
 
 struct BarrierServices {
   ReplicaClient& replica;
-  RelayQueries& relays;
-  ControllerQueries& controller;
-  DaemonProcesses& daemon_processes;
-  GrantHistory& grant_history;
+  BarrierTable& barriers;
 };
 
 struct UsageServices {

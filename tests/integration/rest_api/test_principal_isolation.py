@@ -37,20 +37,24 @@ def test_reads_of_large_command_do_not_disconnect_gateway(member, target):
     assert "role_disconnected" not in member.log_file.read_text()
 
 
-def test_waiting_barriers_leave_slots_for_other_principals(member):
+def test_waiting_barriers_take_no_slots_of_other_barriers_or_of_session_lists(member):
     cluster = member.cluster
     daemon = connect_daemon(member, 0)
     boot_daemon(member, daemon, 0)
     # The daemon acknowledges nothing, so these barriers wait.
     epoch = cluster.apply_command({"type": "blocklist.add", "client": "vm-1", "instance_id": "a"})["epoch"]
     with contextlib.ExitStack() as stack:
+        connections = []
         for name in ("dashboard1", "dashboard2"):
             token = create_token(cluster, name, "reader")
             target = f"/v1/barrier?epoch={epoch}&timeout_ms=60000"
-            for _ in range(64):
-                stack.callback(start_request(member, target, token).close)
-            wait_until(lambda: member.get("/v1/sessions?client=vm-1", token=token).status == 429, "the limit")
+            for _ in range(150):
+                connections.append(start_request(member, target, token))
+                stack.callback(connections[-1].close)
+            assert member.get("/v1/sessions?client=vm-1", token=token).status == 200
         assert member.get(f"/v1/barrier?epoch={epoch}&timeout_ms=1").json["error"]["code"] == "barrier_timeout"
+        cluster.apply_command({"type": "daemon.mark_down", "id": 0, "force": True})
+        assert {connection.getresponse().status for connection in connections} == {200}
 
 
 def test_slow_plan_yields_to_waiting_plan(member):

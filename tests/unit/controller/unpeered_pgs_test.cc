@@ -155,6 +155,21 @@ TEST_F(UnpeeredPgsTest, ConfirmationCountsOnlyFromTheProcessThatWasActing) {
 }
 
 // Expected failure: the requests are sequential, so a long history outlasts the timeout of the first barriers.
+TEST_F(UnpeeredPgsTest, BlockedPoolDoesNotPreventReadingTheHistoryOfAnother) {
+  mark_unconfirmed(0);
+  ASSERT_EQ(list_pending_pgs(), list_held_pgs(0));
+  fb::PoolT pool = map::unpack_record(*map::find_decoded<fb::Pool>(state.records, map::make_pool_key(kPoolId)));
+  pool.id = kPoolId + 1;
+  add_epoch(map::make_pool_key(pool.id), map::encode_record(pool));
+  query.add_pool_ids(pool.id);
+  const std::array versions{PlacementVersion{state.epoch, state.records}};
+  const UnpeeredPgTracker::Answer answer = tracker.find_unpeered_pgs(table, versions, query, false);
+  EXPECT_EQ(answer.pgs.pools().at(kPoolId).count(), list_held_pgs(0).size());
+  EXPECT_EQ(answer.pgs.count(), list_held_pgs(0).size() + answer.pgs.pools().at(pool.id).count());
+  ASSERT_EQ(answer.missing_histories.size(), 1);
+  EXPECT_EQ(answer.missing_histories.at(pool.id).size(), kPgCount);
+}
+
 TEST_F(UnpeeredPgsTest, RequestsDoNotGrowWithTheHistory) {
   mark_unconfirmed(0);
   ASSERT_EQ(list_pending_pgs(), list_held_pgs(0));

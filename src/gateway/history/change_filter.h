@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+namespace clustermap::gateway {
+
+// What a filter can tell about one write of an epoch.
+struct ChangeName {
+  std::string_view kind;  // Empty for an unknown one. Has static storage duration.
+  std::string name;
+  std::string replaced_name{};  // Of a pool that the epoch renames, which matches by both names.
+};
+
+// An empty field selects every change.
+struct ChangeFilter {
+  std::set<std::string, std::less<>> kinds{};
+  std::string name{};    // The first words of a name.
+  std::string prefix{};  // The first characters of a name.
+
+  bool is_empty() const { return kinds.empty() && name.empty() && prefix.empty(); }
+  bool matches_kind(std::string_view kind) const { return kinds.empty() || kinds.contains(kind); }
+  bool matches_name(std::string_view text) const {
+    return text.starts_with(prefix) && text.starts_with(name) &&
+           (name.empty() || text.size() == name.size() || text[name.size()] == ' ');
+  }
+  bool matches_change(const ChangeName& change) const {
+    return (matches_name(change.name) || matches_name(change.replaced_name)) && matches_kind(change.kind);
+  }
+};
+
+}  // namespace clustermap::gateway
