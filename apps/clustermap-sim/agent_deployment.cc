@@ -38,7 +38,10 @@ class AttachedSubscriber final : public Subscriber {
  public:
   AttachedSubscriber(Recorder& recorder, const ClientConfig& config, const SubscriberPlan& plan, Host& host,
                      int epoll_descriptor)
-      : Subscriber(recorder, plan.state), host_(host), is_stalled_(plan.is_stalled) {
+      : Subscriber(recorder, plan.state),
+        host_(host),
+        is_stalled_(plan.is_stalled),
+        takes_ranges_(plan.sections != kPublishedSections) {
     client::SubscriptionOptions options{.daemon_id = plan.options.daemon_id,
                                         .client_name = plan.options.client_name,
                                         .instance_id = plan.options.instance_id,
@@ -171,11 +174,15 @@ class AttachedSubscriber final : public Subscriber {
 
   void handle_map(const ClusterMap& map) {
     const ClusterMap::State& state = map.get_state();
-    if (map.get_epoch() > 0) recorder_.record_epoch(state_, state.contents.epoch, state.contents.hash, !state.delta);
+    if (map.get_epoch() == 0) return;
+    // A filtered host takes a range of epochs as one delta.
+    const uint64_t epoch_count = takes_ranges_ ? state.contents.epoch - state_.epoch : 1;
+    recorder_.record_epoch(state_, state.contents.epoch, state.contents.hash, !state.delta, epoch_count);
   }
 
   Host& host_;
   bool is_stalled_;
+  bool takes_ranges_;
   // The library reuses this memory for the next map. Only prefetched.
   const char* last_state_address_ = nullptr;
   const char* last_hash_address_ = nullptr;
