@@ -83,6 +83,8 @@ class Acceptor {
   // Returns whether the peer's incarnation increased.
   bool merge_peer_sync_position(const pb::SyncPosition& sync_position, const pb::SyncPosition* replaced_position);
 
+  // The next take_write() returns a Write even if nothing has changed.
+  void request_write() { schedule_write(); }
   std::optional<Write> take_write();
   void report_synced(WriteSequence sequence);
 

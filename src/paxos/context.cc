@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/leader_priority.h"
+
 namespace clustermap::paxos {
 
 Context::Context(const StartOptions& options, StoredState stored)
@@ -82,6 +84,21 @@ void Context::record_contact(MemberId sender_id, const pb::PaxosMessage& message
 
 bool Context::is_reachable(MemberId peer_id) const {
   return peer_id == member_id || failure_detector.is_reachable(peer_id, now);
+}
+
+const pb::MemberHealth& Context::get_health(MemberId id) const {
+  static const pb::MemberHealth unknown_health = [] {
+    pb::MemberHealth health;
+    health.set_leader_priority(kDefaultLeaderPriority);
+    return health;
+  }();
+  const auto health = healths.find(id);
+  return health == healths.end() ? unknown_health : health->second;
+}
+
+bool Context::has_precedence(MemberId peer_id) const {
+  return std::pair(get_health(peer_id).leader_priority(), member_id) >
+         std::pair(get_health(member_id).leader_priority(), peer_id);
 }
 
 LogIndex Context::find_common_index(const pb::PaxosMessage& message) const {

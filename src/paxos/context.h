@@ -42,6 +42,10 @@ struct Context {
   // The log cannot be extended by fetching until the disk has synced more of it.
   bool is_disk_backlogged() const { return acceptor.get_unsynced_bytes() >= settings.max_in_flight_bytes; }
   bool is_reachable(MemberId peer_id) const;
+  // The latest of a peer or of this member. Without one, it has only the default priority.
+  const pb::MemberHealth& get_health(MemberId id) const;
+  // Whether `peer_id` starts an election before this member: by a higher priority, or else by a lower id.
+  bool has_precedence(MemberId peer_id) const;
   // An index up to which the log of the sender of `message` equals this one, if both are of one branch.
   LogIndex find_common_index(const pb::PaxosMessage& message) const;
   // Queues a message that describes the current state. The caller sets the body before it queues another.
@@ -63,6 +67,7 @@ struct Context {
   Acceptor acceptor;
   bool may_hide_rollback = acceptor.is_rebooted();  // See Core::may_hide_rollback().
   std::map<MemberId, PeerState> peers;
+  std::map<MemberId, pb::MemberHealth> healths;
   FailureDetector failure_detector{settings.election_timeout};
   Effects effects;
 };

@@ -6,6 +6,11 @@
 #include <utility>
 
 namespace clustermap::paxos {
+namespace {
+
+constexpr Duration kHealthPollInterval = std::chrono::milliseconds(5);
+
+}  // namespace
 
 Core::Core(const StartOptions& options, StoredState stored)
     : context_(options, std::move(stored)),
@@ -15,6 +20,7 @@ Core::Core(const StartOptions& options, StoredState stored)
 
 void Core::handle_message(MemberId sender_id, pb::PaxosMessage message) {
   if (get_state() == State::kHalted || sender_id == context_.member_id) return;
+  if (message.has_health()) return health_meter_.handle_health(sender_id, std::move(*message.mutable_health()));
   if (!check_history(sender_id, message) || !merge_sync_positions(sender_id, message)) return;
   context_.record_contact(sender_id, message);
   adopt_promise(message.promised_ballot(), message.elected_ballot());
@@ -149,7 +155,7 @@ void Core::dispatch_ballot_message(MemberId sender_id, pb::PaxosMessage& message
   } else if (auto* follower = std::get_if<Follower>(&state_)) {
     if (message.has_accepted()) follower->handle_accepted(sender_id, message.accepted());
     if (message.has_prepare()) follower->handle_prepare();
-    if (message.has_accept()) leader_monitor_.handle_accept(message.accept());
+    if (message.has_accept()) health_meter_.handle_accept(sender_id, message.accept());
     if (message.has_accept() && !follower->handle_accept(message)) halt(sender_id);
     if (message.has_transfer()) start_election();
   }
@@ -173,7 +179,7 @@ void Core::answer_pre_vote(MemberId sender_id, const pb::PaxosMessage& message) 
   pb::PaxosMessage::PreVoteReply& reply = *context_.queue_message(sender_id).mutable_pre_vote_reply();
   reply.set_nonce(message.pre_vote().nonce());
   const auto* candidate = std::get_if<Candidate>(&state_);
-  const bool is_leader_overdue = leader_monitor_.can_grant_pre_vote(message.pre_vote());
+  const bool is_leader_overdue = leader_monitor_.can_grant_pre_vote(sender_id);
   reply.set_granted((follower != nullptr && (follower->can_grant_pre_vote() || is_leader_overdue)) ||
                     (candidate != nullptr && candidate->can_grant_pre_vote()));
 }
@@ -195,9 +201,16 @@ void Core::start_phase_one(std::map<MemberId, Duration> reply_times) {
 
 void Core::advance_time(Duration elapsed_time) {
   context_.now += std::clamp(elapsed_time, Duration::zero(), context_.settings.heartbeat_interval);
+  health_meter_.record_tick(elapsed_time);
+}
+
+void Core::report_synced(WriteSequence sequence) {
+  context_.acceptor.report_synced(sequence);
+  health_meter_.record_sync(sequence);
 }
 
 void Core::report_disconnected(MemberId peer_id) {
+  health_meter_.handle_disconnection(peer_id);
   context_.failure_detector.record_disconnection(peer_id);
   log_fetcher_.handle_disconnection(peer_id);
   if (auto* follower = std::get_if<Follower>(&state_)) follower->handle_peer_loss(peer_id);
@@ -205,6 +218,7 @@ void Core::report_disconnected(MemberId peer_id) {
 
 void Core::report_partial_message(MemberId peer_id) {
   log_fetcher_.handle_partial_message(peer_id);
+  health_meter_.handle_partial_message(peer_id);
   if (!context_.is_reachable(peer_id)) return;
   context_.failure_detector.record_contact(peer_id, context_.now);
   if (auto* follower = std::get_if<Follower>(&state_)) follower->handle_partial_message(peer_id);
@@ -280,16 +294,38 @@ bool Core::install_snapshot(const pb::PaxosCheckpoint& checkpoint) {
   return true;
 }
 
+void Core::replace_slow_leader() {
+  // A loaded host takes the effects thousands of times a second.
+  const std::tuple poll_state(context_.now / kHealthPollInterval, get_ballot(), get_leader_id());
+  const bool is_poll_due = std::exchange(health_poll_state_, poll_state) != poll_state;
+  if (is_poll_due) {
+    const bool can_lead = can_lead_ && !context_.is_recovering && !context_.is_disk_backlogged();
+    health_meter_.update_health(leader_priority_, can_lead, has_quorum());
+    leader_monitor_.poll_leader(get_leader_id());
+  }
+  if (get_state() == State::kFollower && leader_monitor_.has_won_pre_vote()) {
+    context_.effects.leader_replacement = leader_monitor_.describe_replacement(context_.member_id);
+    return start_election();
+  }
+  auto* leader = std::get_if<Leader>(&state_);
+  if (!is_poll_due || leader == nullptr || leader->is_transferring()) return;
+  const MemberId successor_id =
+      leader->find_successor([this](MemberId id) { return leader_monitor_.is_preferred_successor(id); });
+  if (successor_id == 0 || !leader->transfer_leadership(successor_id)) return;
+  context_.effects.leader_replacement = leader_monitor_.describe_replacement(successor_id);
+  leader_monitor_.record_transfer();
+}
+
 void Core::advance_role() {
   if (auto* recovery = std::get_if<Recovery>(&state_); recovery != nullptr && recovery->advance_rounds()) {
     context_.acceptor.finish_recovery();
     context_.is_recovering = false;
     state_.emplace<Follower>(context_, Duration::zero());
   }
-  leader_monitor_.poll_progress(get_state() == State::kFollower && get_leader_id() != 0);
+  if (get_state() != State::kHalted) replace_slow_leader();
   if (auto* follower = std::get_if<Follower>(&state_)) {
     follower->send_messages();
-    if (follower->has_won_pre_vote() || leader_monitor_.has_won_pre_vote()) start_election();
+    if (follower->has_won_pre_vote()) start_election();
   }
   if (auto* candidate = std::get_if<Candidate>(&state_)) {
     const bool has_own_log = get_proposer_id(context_.get_log().get_last_position().ballot()) == context_.member_id;
@@ -328,6 +364,7 @@ Effects Core::take_effects() {
   if (lacks_active_leader() && get_state() != State::kHalted) log_fetcher_.request_segment();
   Effects effects = std::exchange(context_.effects, {});
   effects.write = context_.acceptor.take_write();
+  if (effects.write) health_meter_.record_write(effects.write->sequence);
   while (delivered_index_ < get_commit_index()) effects.chosen_entries.push_back(get_entry(++delivered_index_));
   effects.confirmed_read_ticket = read_tracker_.take_confirmed_ticket();
   effects.confirmed_log_ticket = std::max(effects.confirmed_log_ticket, effects.confirmed_read_ticket);

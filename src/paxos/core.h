@@ -2,9 +2,11 @@
 
 #include <optional>
 #include <string>
+#include <tuple>
 #include <variant>
 #include <vector>
 
+#include "base/leader_priority.h"
 #include "base/result.h"
 #include "paxos/follower.h"
 #include "paxos/leader.h"
@@ -32,11 +34,16 @@ class Core {
   void set_publication_backlogged(bool is_backlogged) { context_.is_publication_backlogged = is_backlogged; }
   // The member whose removal the payloads in the log request, or 0. The entry that removes it may have been lost.
   void set_departing_member(MemberId member_id) { context_.departing_member_id = member_id; }
+  // Unless `can_lead`, this member replaces no leader that is in contact, whatever its `priority`.
+  void set_leader_preference(uint32_t priority, bool can_lead) {
+    leader_priority_ = priority;
+    can_lead_ = can_lead;
+  }
   // Call about every 10 ms. At most one heartbeat interval counts per call, so the time for which this process was
   // descheduled is not taken for a peer's silence.
   void advance_time(Duration elapsed_time);
   // All writes up to `sequence` are durable.
-  void report_synced(WriteSequence sequence) { context_.acceptor.report_synced(sequence); }
+  void report_synced(WriteSequence sequence);
   // The connection from `peer_id` closed. If that is the leader, a pre-vote starts without the election timeout.
   void report_disconnected(MemberId peer_id);
   // More bytes of an incomplete message from `peer_id` have arrived. Heartbeats wait behind a large message, and on a
@@ -132,6 +139,7 @@ class Core {
   // The other members to keep connections to.
   std::vector<pb::PaxosMember> get_peers() const { return context_.get_peers(); }
   PeerStatus get_peer_status(MemberId peer_id) const;
+  const pb::MemberHealth& get_health(MemberId member_id) const { return context_.get_health(member_id); }
 
  private:
   struct Halted {};
@@ -156,13 +164,18 @@ class Core {
   void halt(MemberId peer_id);
   // Sends the role's due messages and makes the transitions that have become possible.
   void advance_role();
+  void replace_slow_leader();
   void send_read_request();
   Error make_not_leader_error() const;
 
   Context context_;
   LogFetcher log_fetcher_{context_};
-  LeaderMonitor leader_monitor_{context_};
+  HealthMeter health_meter_{context_};
+  LeaderMonitor leader_monitor_{context_, health_meter_};
   ReadTracker read_tracker_{context_};
+  uint32_t leader_priority_ = kDefaultLeaderPriority;
+  bool can_lead_ = true;
+  std::tuple<int64_t, Ballot, MemberId> health_poll_state_;
   uint64_t run_id_;
   LogIndex delivered_index_;
   std::variant<Recovery, Follower, Candidate, Leader, Halted> state_;  // In the order of State.

@@ -18,9 +18,9 @@ bool Follower::can_grant_pre_vote() const {
 }
 
 void Follower::schedule_pre_vote(Duration timeout) {
-  // Members start in the order of their ids, so that there is usually one candidate.
+  // Members start in the order of precedence, so that there is usually one candidate.
   const auto rank = std::ranges::count_if(context_.get_configuration().members(), [&](const pb::PaxosMember& member) {
-    return member.id() < context_.member_id && member.id() != get_proposer_id();
+    return context_.has_precedence(member.id()) && member.id() != get_proposer_id();
   });
   pre_vote_time_ = context_.now + timeout + rank * context_.settings.heartbeat_interval / 2;
 }

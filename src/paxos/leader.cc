@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace clustermap::paxos {
@@ -306,13 +307,16 @@ void Leader::send_accepts(MemberId follower_id, Progress& progress) {
 }
 
 MemberId Leader::find_successor(const std::function<bool(MemberId)>& is_eligible) const {
-  std::pair<LogIndex, MemberId> best{};
+  std::tuple<uint32_t, LogIndex, MemberId> best{};
   for (const auto& [follower_id, progress] : followers_) {
     if (is_voter(context_.get_configuration(), follower_id) && is_responsive(follower_id) && is_eligible(follower_id)) {
-      best = std::max(best, std::pair(progress.durable_index, follower_id));
+      const pb::MemberHealth& health = context_.get_health(follower_id);
+      const bool is_ready = health.can_lead() && health.has_quorum() &&
+                            Duration(health.commit_time()) < context_.settings.election_timeout;
+      best = std::max(best, std::tuple(is_ready ? health.leader_priority() : 0, progress.durable_index, follower_id));
     }
   }
-  return best.second;
+  return std::get<2>(best);
 }
 
 Status Leader::transfer_leadership(MemberId target_id) {
@@ -333,31 +337,9 @@ bool Leader::is_removed() const {
   return !is_voter(context_.get_configuration(), context_.member_id) && !is_change_in_progress();
 }
 
-void Leader::measure_commit_latency() {
-  const LogIndex commit_index = context_.acceptor.get_commit_index();
-  if (timed_proposal_ && commit_index >= timed_proposal_->first) {
-    commit_latency_ = context_.now - timed_proposal_->second;
-    timed_proposal_.reset();
-  }
-  const LogIndex last_index = context_.get_log().get_last_index();
-  if (!timed_proposal_ && commit_index < last_index) timed_proposal_.emplace(last_index, context_.now);
-}
-
-bool Leader::poll_disk_lag() {
-  measure_commit_latency();
-  const Acceptor& acceptor = context_.acceptor;
-  if (acceptor.get_durable_index() >= sampled_commit_index_) {
-    sampled_commit_index_ = acceptor.get_commit_index();
-    sample_time_ = context_.now;
-  }
-  // A disk that is as slow as the majority's lags by up to one sync.
-  const Duration max_lag = context_.settings.max_disk_lag;
-  return context_.now - sample_time_ >= std::clamp(commit_latency_, max_lag, 5 * max_lag) ||
-         acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes;
-}
-
 void Leader::advance_transfer() {
-  const bool must_transfer = is_removed() || poll_disk_lag();
+  const bool must_transfer =
+      is_removed() || context_.acceptor.get_unsynced_bytes() >= context_.settings.max_unsynced_bytes;
   if (!transfer_ && !(must_transfer && transfer_leadership(0))) return;
   if (context_.now >= transfer_->deadline) {
     transfer_.reset();

@@ -20,7 +20,9 @@ class Leader {
   // The configuration after `change`.
   Result<pb::PaxosConfiguration> plan_membership_change(const MembershipChange& change) const;
   Status transfer_leadership(MemberId target_id);
-  // Returns the responsive voter with the most advanced disk, among those that satisfy `is_eligible`, or 0.
+  bool is_transferring() const { return transfer_.has_value(); }
+  // Returns the responsive voter with the highest priority and then the most advanced disk, among those that satisfy
+  // `is_eligible`, or 0. The priority of a member that is not ready to lead counts as 0.
   MemberId find_successor(const std::function<bool(MemberId)>& is_eligible) const;
 
   // Promises arrive until the first Accepted does, so a round trip above the election timeout causes no step-down.
@@ -82,9 +84,6 @@ class Leader {
   void measure_round_trip();
   void confirm_reads();
   void send_accepts(MemberId follower_id, Progress& progress);
-  // Whether the own disk is too far behind the majority, in time or in bytes.
-  bool poll_disk_lag();
-  void measure_commit_latency();
   void advance_transfer();
 
   Context& context_;
@@ -110,10 +109,6 @@ class Leader {
   bool has_immediate_read_ = false;  // Among waiting_reads_.
   ReadBatch confirming_reads_;
   std::optional<Transfer> transfer_;
-  LogIndex sampled_commit_index_ = 0;  // Sampled again once the own disk has reached it.
-  Duration sample_time_{};
-  std::optional<std::pair<LogIndex, Duration>> timed_proposal_;  // An unchosen entry, and when it was sampled.
-  Duration commit_latency_{};                                    // Of the last timed proposal.
 };
 
 }  // namespace clustermap::paxos

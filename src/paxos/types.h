@@ -38,8 +38,7 @@ struct Settings {
   // then needs an operator, and misses the 30 s; turn it on if the members are VMs that may be reverted to snapshots.
   // See journal/subscribers-expose-rollbacks.md.
   bool waits_for_further_member = false;
-  // A leader whose own disk lacks an entry this long after it was chosen transfers leadership. Commits do not need that
-  // disk, but the roles that run on the leader read only durable state.
+  // How long phase 1 waits for other disks than this member's, before it supports another election.
   Duration max_disk_lag = std::chrono::milliseconds(1500);
   // Each byte limit may be exceeded by one entry.
   size_t max_message_bytes = 1 << 20;
@@ -94,6 +93,14 @@ struct OutgoingMessage {
   pb::PaxosMessage message;
 };
 
+// A replacement of a leader that is in contact, which this member has started.
+struct LeaderReplacement {
+  MemberId leader_id = 0;
+  MemberId successor_id = 0;
+  Duration leader_delay{};  // 0 if only the priorities differ.
+  Duration successor_commit_time{};
+};
+
 // The host handles the fields in order, and never waits for the disk in between.
 struct Effects {
   // Send at once. Messages may be lost, duplicated or reordered.
@@ -110,6 +117,7 @@ struct Effects {
   // Fetch a snapshot from this peer, which need not be the leader. Repeated while the need lasts; ignore it during a
   // transfer.
   std::optional<MemberId> snapshot_source_id;
+  std::optional<LeaderReplacement> leader_replacement;  // For the operator's log.
 };
 
 struct MembershipChange {

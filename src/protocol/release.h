@@ -26,6 +26,6 @@ enum Capability : uint64_t {
 // A member refuses a peer that lacks one of these, so no other code tests them.
 inline constexpr uint64_t kRequiredCapabilities =
     kForwardsIndirectMessages | kChecksOrderConditions | kChecksAdminTokens | kDefersHistory;
-inline constexpr uint64_t kOwnCapabilities = kRequiredCapabilities | kReadsCommandTraits;
+inline constexpr uint64_t kOwnCapabilities = kRequiredCapabilities | kReportsHealth | kReadsCommandTraits;
 
 }  // namespace clustermap

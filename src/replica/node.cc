@@ -5,7 +5,9 @@
 #include "base/check.h"
 #include "base/generation.h"
 #include "base/revocation.h"
+#include "compat/member_release.h"
 #include "protocol/past_epoch.h"
+#include "protocol/release.h"
 #include "replica/sync_monitor.h"
 
 namespace clustermap::replica {
@@ -19,6 +21,12 @@ bool may_change_access(const Installation& installation) {
                              [](const pb::CommandResult& result) { return result.kind() != pb::Command::MAP; }) ||
          std::ranges::any_of(installation.write_set.writes(),
                              [](const pb::Write& write) { return write.key().starts_with(kRevocationPrefix); });
+}
+
+void log_replacement(const paxos::LeaderReplacement& replacement) {
+  spdlog::warn("replacing_leader leader_id={} successor_id={} leader_delay_ms={} successor_commit_ms={}",
+               replacement.leader_id, replacement.successor_id, replacement.leader_delay / std::chrono::milliseconds(1),
+               replacement.successor_commit_time / std::chrono::milliseconds(1));
 }
 
 }  // namespace
@@ -74,6 +82,11 @@ void Node::advance_time(Duration elapsed_time) {
 void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
   if (message.has_status()) {
     clock_.record_status(sender_id, message.status());
+    if ((message.status().capabilities() & kReportsHealth) == 0 && !storage_failure_) {
+      pb::PaxosMessage estimate;
+      *estimate.mutable_health() = compat::estimate_health(message.status());
+      core_->handle_message(sender_id, std::move(estimate));
+    }
     members_.record_status(sender_id, std::move(*message.mutable_status()), context_.now);
   }
   if (storage_failure_) return;
@@ -238,6 +251,7 @@ void Node::handle_core_effects() {
   for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry, effects.messages);
   send_messages(effects.messages);
   publication_.confirm_barriers(effects);
+  if (effects.leader_replacement) log_replacement(*effects.leader_replacement);
   if (effects.snapshot_source_id) snapshots_.start_download(*effects.snapshot_source_id);
 
   add_accepted_entries();
@@ -248,6 +262,8 @@ void Node::send_messages(std::vector<paxos::OutgoingMessage>& messages) {
   // Connections are written in the order of their first message, so the members that wait for a reply come first.
   forwarder_.deliver_replies();
   for (paxos::OutgoingMessage& outgoing : std::exchange(messages, {})) {
+    const uint64_t capabilities = members_.get_status(outgoing.receiver_id).capabilities();
+    if (outgoing.message.has_health() && (capabilities & kReportsHealth) == 0) continue;
     pb::PeerMessage message;
     *message.mutable_paxos() = std::move(outgoing.message);
     segment_assembler_.add_request(message, context_.now);
@@ -322,6 +338,8 @@ void Node::send_member_status() {
   if (context_.now < next_status_time_ && announced_quorum_ == publication_.has_log_quorum()) return;
   next_status_time_ = context_.now + MemberTable::kStatusInterval;
   announced_quorum_ = publication_.has_log_quorum();
+  core_->set_leader_preference(read_leader_priority(store_.get_installed_reader(), options_.member_id),
+                               /*can_lead=*/!lacks_request_ids());
   pb::PeerMessage message;
   *message.mutable_status() = make_member_status();
   *message.mutable_status()->mutable_clock() = clock_.make_reading();

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/generation.h"
+#include "compat/member_release.h"
 #include "protocol/release.h"
 #include "replica/node.h"
 
@@ -72,7 +73,7 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_key_sha256(host_.get_key_sha256());
   status.set_lacks_request_ids(lacks_request_ids());
   status.set_syncs_during_download(snapshots_.is_receiving() && syncs_.has_synced_recently());
-  status.set_steady_sync_ms(syncs_.get_steady_sync_duration() / std::chrono::milliseconds(1));
+  compat::add_sync_duration(status, core_->get_health(options_.member_id));
   status.set_is_listening(core_->is_listening());
   status.set_executes_commands(publication_.has_log_quorum());
   if (storage_failure_ || role == paxos::State::kHalted) {
@@ -211,7 +212,8 @@ void Node::add_warnings(pb::ReplicaStatus& status) const {
     add_warning(status, "catching_up", "this member is receiving a snapshot", "wait until the transfer has finished");
   }
   // While a majority's disks stall, no epoch is sealed and only the log waits.
-  const Duration sync_delay = std::max(syncs_.get_log_delay(), publication_.get_announcer(Stage::kSynced).get_delay());
+  const Duration sync_delay = std::max(Duration(core_->get_health(options_.member_id).sync_wait()),
+                                       publication_.get_announcer(Stage::kSynced).get_delay());
   if (sync_delay >= kSlowDiskDelay && !storage_failure_) {
     add_warning(status, "slow_disk",
                 fmt::format("a write has waited {} ms for fsync", sync_delay / std::chrono::milliseconds(1)),
@@ -240,6 +242,8 @@ void Node::add_metrics(pb::ReplicaStatus& status) const {
   set_metric("replica_installed_command_index", sequencer_.get_installed_index());
   set_metric("replica_unresolved_commands", sequencer_.get_accepted_index() - sequencer_.get_installed_index());
   set_metric("replica_committed_command_index", sequencer_.get_committed_index());
+  (*status.mutable_metrics())["replica_expected_commit_seconds"] =
+      std::chrono::duration<double>(Duration(core_->get_health(options_.member_id).commit_time())).count();
   set_metric("store_retained_epochs", epochs.end() - epochs.first());
   set_metric("store_unwritten_bytes", buffer_.get_unwritten_bytes());
 }

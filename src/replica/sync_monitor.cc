@@ -9,7 +9,7 @@ Duration compute_slow_disk_margin(const Context& context) {
   std::vector<Duration> durations;
   for (const pb::PaxosMember& member : context.core.get_configuration().members()) {
     if (member.learner() || !context.is_reachable(member.id())) continue;
-    durations.emplace_back(std::chrono::milliseconds(context.members.get_status(member.id()).steady_sync_ms()));
+    durations.push_back(paxos::get_steady_sync_duration(context.core.get_health(member.id())));
   }
   if (durations.size() < context.get_majority_size()) return {};
   std::ranges::sort(durations);
@@ -30,8 +30,6 @@ void SyncMonitor::update_progress() {
     if (status.durable_index > progress.baseline_index) {
       progress.baseline_index = status.durable_index;
       progress.sync_time = context_.now;
-      const Duration sync_duration = context_.now - progress.wait_start_time;
-      progress.stall_timeout = kStallTimeout + (sync_duration < kMaxSyncDuration ? sync_duration : Duration());
     }
     if (has_synced || status.durable_index >= status.last_index) progress.wait_start_time = context_.now;
   }
@@ -46,15 +44,20 @@ void SyncMonitor::propose_probe() {
   }
 }
 
+Duration SyncMonitor::get_stall_timeout(MemberId voter_id) const {
+  const Duration sync_duration(context_.core.get_health(voter_id).last_sync_duration());
+  return kStallTimeout + (sync_duration < kMaxSyncDuration ? sync_duration : Duration());
+}
+
 bool SyncMonitor::is_stalled(MemberId voter_id) const {
   const auto voter = voters_.find(voter_id);
   return voter != voters_.end() &&
-         context_.now - voter->second.wait_start_time >= voter->second.stall_timeout + context_.slow_disk_margin;
+         context_.now - voter->second.wait_start_time >= get_stall_timeout(voter_id) + context_.slow_disk_margin;
 }
 
 bool SyncMonitor::has_synced_recently(MemberId voter_id) const {
   const auto voter = voters_.find(voter_id);
-  return voter != voters_.end() && context_.now - voter->second.sync_time < voter->second.stall_timeout;
+  return voter != voters_.end() && context_.now - voter->second.sync_time < get_stall_timeout(voter_id);
 }
 
 }  // namespace clustermap::replica

@@ -17,9 +17,9 @@ class SyncMonitor {
   void update_progress();
   // Proposes an empty entry, which every voter has to sync, unless the last one is recent or not chosen yet.
   void propose_probe();
-  // Whether the voter has unsynced entries, and has synced none for its `stall_timeout` plus the slow disk margin.
+  // Whether the voter has unsynced entries, and has synced none for its stall timeout plus the slow disk margin.
   bool is_stalled(MemberId voter_id) const;
-  // Whether the voter has synced an entry within its `stall_timeout`.
+  // Whether the voter has synced an entry within its stall timeout.
   bool has_synced_recently(MemberId voter_id) const;
 
  private:
@@ -34,8 +34,10 @@ class SyncMonitor {
     paxos::LogIndex baseline_index;
     Duration wait_start_time;  // For the next sync.
     Duration sync_time = paxos::kDistantPast;
-    Duration stall_timeout = kStallTimeout;  // Plus the duration of the last sync.
   };
+
+  // kStallTimeout plus the duration of the voter's last sync.
+  Duration get_stall_timeout(MemberId voter_id) const;
 
   const Context& context_;
   std::map<MemberId, Progress> voters_;

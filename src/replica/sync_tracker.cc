@@ -11,15 +11,11 @@ constexpr Duration kMaxSyncAge = std::chrono::seconds(2);
 }  // namespace
 
 void SyncTracker::add_log_write(paxos::WriteSequence core_sequence) {
-  unsynced_writes_.push_back({buffer_.get_open_sequence(), core_sequence, context_.now});
+  unsynced_writes_.push_back({buffer_.get_open_sequence(), core_sequence});
 }
 
 void SyncTracker::handle_progress(const store::WriteProgress& progress) {
   buffer_.release_batches(progress.written_sequence);
-  if (!unsynced_writes_.empty() && unsynced_writes_.front().batch_sequence <= progress.synced_sequence) {
-    const Duration start_time = std::max(sync_time_, unsynced_writes_.front().write_time);
-    log_sync_durations_ = {log_sync_durations_.back(), context_.now - start_time};
-  }
   if (std::exchange(synced_sequence_, progress.synced_sequence) < progress.synced_sequence) sync_time_ = context_.now;
   std::optional<paxos::WriteSequence> synced_write;
   for (; !unsynced_writes_.empty() && unsynced_writes_.front().batch_sequence <= synced_sequence_;

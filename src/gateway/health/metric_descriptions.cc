@@ -48,6 +48,7 @@ std::string_view get_metric_description(std::string_view name) {
       {"replica_installed_snapshots_total", "Snapshots received from other members and installed."},
       {"replica_rejected_commands_total", "Commands of the whole cluster with the result rejected."},
       {"replica_unresolved_commands", "Commands in the log that have no result yet."},
+      {"replica_expected_commit_seconds", "How long a majority would take to vote if this member led."},
       {"restarts_total", "Process restarts on this member by role."},
       {"store_available_bytes", "Free space on the file system of the store."},
       {"store_fsync_seconds_total", "Time spent in fsync calls."},

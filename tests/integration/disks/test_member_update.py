@@ -2,6 +2,7 @@
 
 from clustermap import Client
 from clustermap.subscriber import Subscriber
+from harness import wait_until
 from harness.cluster import MEMBER_PORT_COUNT, Member
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons
@@ -108,3 +109,17 @@ def test_health_warns_while_one_site_holds_a_majority(create_cluster):
     ]:
         clustermapctl.run_command(f"member update {arguments}")
         assert ("site_holds_majority" in get_warning_codes(cluster.members[0])) == is_warning_expected
+
+
+def test_highest_priority_leads_also_after_its_restart(create_cluster):
+    cluster = create_cluster(member_count=3)
+    first_leader = cluster.wait_for_leader()
+    preferred, spare = set(cluster.members) - {first_leader}
+    clustermapctl = Clustermapctl(cluster)
+    clustermapctl.run_command(f"member update {first_leader.id} --leader-priority 0 --timeout 60")
+    clustermapctl.run_command(f"member update {preferred.id} --leader-priority 2 --timeout 60")
+    wait_until(lambda: cluster.wait_for_leader() is preferred, "the highest priority to lead")
+    preferred.kill()
+    wait_until(lambda: cluster.wait_for_leader() is spare, "the priority 1 to lead")
+    preferred.start()
+    wait_until(lambda: cluster.wait_for_leader() is preferred, "the highest priority to lead again")

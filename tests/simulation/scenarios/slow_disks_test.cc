@@ -71,7 +71,6 @@ TEST_P(SlowDisks, StallAfterSlowSyncsEndsTheQuorum) {
   EXPECT_TRUE(answer.value_or(pb::SubmitAnswer()).has_refused());
 }
 
-// Expected failure: only a vote measures a disk, so an idle cluster keeps the margin.
 TEST_P(SlowDisks, WriteIsRefusedAfterAStallOfDisksThatHadRecovered) {
   slow_down_majority(6400ms);
   for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(1ms);
@@ -88,7 +87,7 @@ TEST_P(SlowDisks, WriteIsRefusedAfterAStallOfDisksThatHadRecovered) {
     });
   });
   scheduler.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(*is_refused), "is_refused");
+  EXPECT_TRUE(*is_refused);
 }
 
 // Expected failure: two syncs exceed the timeout of a reply with the largest margin.

@@ -11,7 +11,7 @@ class AbandonedIncarnation : public TestCluster {
     start_cluster(3);
     const StoredState image = members[3].disk;
     is_delivered = [&](const Packet& packet) {
-      return packet.sender_id != 3 ||
+      return packet.sender_id != 3 || packet.message.has_health() ||
              packet.message.sync_positions().rbegin()->incarnation() == image.state.sync_position().incarnation();
     };
     start_member(3, /*is_suspect=*/true);
@@ -46,8 +46,9 @@ class AbandonedSyncPositionOnStoppedPeer : public TestCluster {
   void abandon_start(bool is_suspect) {
     const uint64_t incarnation = members[3].disk.state.sync_position().incarnation();
     is_delivered = [incarnation](const Packet& packet) {
-      return packet.sender_id != 5 && (packet.sender_id != 3 || packet.receiver_id == 5 ||
-                                       packet.message.sync_positions().rbegin()->incarnation() == incarnation);
+      return packet.sender_id != 5 &&
+             (packet.sender_id != 3 || packet.receiver_id == 5 || packet.message.has_health() ||
+              packet.message.sync_positions().rbegin()->incarnation() == incarnation);
     };
     start_member(3, is_suspect);
     run_for(100ms);
@@ -120,7 +121,8 @@ TEST_F(AbandonedSyncPositionOnStoppedPeer, OfASecondSuspectStartIsNoLoss) {
   // Member 3 learns of its first start from member 5 alone, and derives the second from it.
   is_delivered = [incarnation](const Packet& packet) {
     if (packet.sender_id == 5 || packet.receiver_id == 5) return packet.sender_id == 3 || packet.receiver_id == 3;
-    return packet.sender_id != 3 || packet.message.sync_positions().rbegin()->incarnation() <= incarnation;
+    return packet.sender_id != 3 || packet.message.has_health() ||
+           packet.message.sync_positions().rbegin()->incarnation() <= incarnation;
   };
   run_for(200ms);
   ASSERT_GT(members[3].disk.state.sync_position().incarnation(), incarnation);

@@ -1,0 +1,1 @@
+"""Gray failures: the leader stays in contact, but is slow."""
