@@ -36,10 +36,12 @@ void create_export_directory(const NodeConfig& config, const fs::path& directory
   fs::permissions(directory, fs::perms::owner_all);
 }
 
-// Copies all that the successor needs except the store. progress.bin describes only this machine's store.
+// Copies all that the successor needs except the store. The recorded sync position describes only this machine's.
 void copy_member_files(const NodeConfig& config, const fs::path& directory) {
   for (const fs::path& file : fs::directory_iterator(config.file.parent_path())) {
-    if (fs::is_regular_file(file) && file.filename() != store::kProgressFileName) fs::copy(file, directory);
+    const bool has_position =
+        file.filename() == store::MemberJournal::kFileName || file.filename() == compat::ProgressFiles::kPositionFileName;
+    if (fs::is_regular_file(file) && !has_position) fs::copy(file, directory);
   }
   const fs::path data_directory = directory / config.data_directory.filename();
   fs::create_directory(data_directory);

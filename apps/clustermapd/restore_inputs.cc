@@ -14,12 +14,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kMemberFileNames = {"config.toml", "counters.bin", "revocations.bin", "data"};
+constexpr std::array kMemberFileNames = {"config.toml", "journal.bin", "counters.bin", "revocations.bin", "data"};
 
-// Covers what a power loss has removed from counters.bin, even if the clock is behind.
-constexpr int64_t kUnsyncedCountersMs = store::kMaxUnsyncedCounters.epoch / restore::kMaxEpochsPerMs;
-static_assert(kUnsyncedCountersMs * restore::kMaxCommandsPerMs >= store::kMaxUnsyncedCounters.command_index);
-static_assert(restore::kPoolIdMargin >= store::kMaxUnsyncedCounters.pool_id);
+// Covers what a power loss has removed from the recorded counters, even if the clock is behind.
+constexpr int64_t kUnsyncedCountersMs = kMaxUnsyncedCounters.epoch / restore::kMaxEpochsPerMs;
+static_assert(kUnsyncedCountersMs * restore::kMaxCommandsPerMs >= kMaxUnsyncedCounters.command_index);
+static_assert(restore::kPoolIdMargin >= kMaxUnsyncedCounters.pool_id);
 
 // The time of the last change to `path` or, if it is a directory, to a file in it. Copying cannot set it to the past.
 int64_t read_change_time_ms(const fs::path& path) {
@@ -112,17 +112,10 @@ std::set<fs::path> list_archived_stores(const fs::path& data_directory) {
   return paths;
 }
 
-// Unlike counters.bin, this file is never ahead of an intact store. Returns 0 if it is absent.
-EpochNumber read_synced_epoch(const fs::path& member_directory) {
-  const std::string value =
-      store::ProgressFile(member_directory / "epoch.bin", store::kNumberBytes).read_contents().value;
-  return value.empty() ? 0 : store::decode_number(value);
-}
-
 void check_member_directory(const fs::path& directory, std::string_view cluster_id) {
   if (std::ranges::none_of(kMemberFileNames, [&](const char* name) { return fs::exists(directory / name); })) {
     throw std::runtime_error(
-        fmt::format("--member-dir {} has none of config.toml, counters.bin, revocations.bin and data; name each "
+        fmt::format("--member-dir {} has none of config.toml, journal.bin, counters.bin, revocations.bin and data; name each "
                     "member's own directory, and omit a member of which no file is left",
                     directory.string()));
   }
@@ -177,16 +170,18 @@ void InputReader::add_cache(const fs::path& directory) {
 void InputReader::add_member_directory(const fs::path& directory) {
   check_member_directory(directory, config_.cluster_id);
   evidence_.revocations.push_back(replica::read_recorded_revocations(directory));
-  const fs::path counters_file = directory / store::kCountersFileName;
-  if (const auto counters = store::read_counters(counters_file)) {
-    evidence_.observations.push_back({{counters->epoch, counters->command_index, counters->pool_id},
+  const store::ProgressRecorder recorder(directory);
+  const MemberProgress progress = recorder.read_progress();
+  const fs::path counters_file = recorder.get_counters_file();
+  if (const GenerationCounters& counters = progress.counters; counters.epoch > 0) {
+    evidence_.observations.push_back({{counters.epoch, counters.command_index, counters.pool_id},
                                       read_change_time_ms(counters_file),
                                       kUnsyncedCountersMs});
-  } else if (fs::exists(counters_file) && !fs::is_empty(counters_file)) {
-    throw std::runtime_error(counters_file.string() + " is damaged; replace it with another member's, or delete it");
+  } else if (recorder.has_damaged_counters()) {
+    throw std::runtime_error(counters_file.string() + " is damaged; delete it, and name other members with --member-dir");
   }
 
-  const EpochNumber synced_epoch = read_synced_epoch(directory);
+  const EpochNumber synced_epoch = progress.epoch;
   const fs::path data_directory = fs::canonical(directory) / "data";
   const size_t earlier_input_count = evidence_.inputs.size();
   const std::string damage = add_store(data_directory / "store", synced_epoch);
@@ -207,7 +202,7 @@ std::string InputReader::add_store(const fs::path& path, EpochNumber synced_epoc
   try {
     if (!fs::exists(path / "CURRENT")) throw std::runtime_error("its file CURRENT is missing");
     try {
-      input = read_store(path, is_recovering);
+      input = read_store(restore_.complete_store(path), is_recovering);
     } catch (const store::CorruptionError& error) {
       damage = error.what();
       input = read_store(restore_.salvage_store(path), is_recovering);

@@ -1,1 +1,1 @@
-add_clustermap_library(compat USES protocol)
+add_clustermap_library(compat USES protocol LINKS spdlog::spdlog)

@@ -8,8 +8,13 @@
 #include "store/backup_file.h"
 
 namespace clustermap::replica {
+namespace {
 
 namespace fs = std::filesystem;
+
+fs::path get_member_directory(const fs::path& store_path) { return store_path.parent_path().parent_path(); }
+
+}  // namespace
 
 MemberRestore::MemberRestore(const NodeConfig& config) : config_(config), directory_(get_data_directory(config)) {
   fs::create_directories(directory_.get_path());
@@ -31,18 +36,28 @@ void MemberRestore::copy_to_staging(const fs::path& path) const {
   for (const fs::path& file : fs::directory_iterator(staging_path_)) os::File(file, O_RDONLY).sync_to_disk();
 }
 
-fs::path MemberRestore::salvage_store(const fs::path& path) {
+void MemberRestore::open_copy(const fs::path& path, store::RocksTables::Mode mode) {
   copy_to_staging(path);
-  const store::RocksTables tables(staging_path_, store::RocksTables::Mode::kSalvage);
+  database_.emplace(staging_path_, mode);
+  if (auto batch = store::MemberJournal(get_member_directory(path)).find_missing_write(*database_))
+    database_->start_write(std::move(batch));
+}
+
+fs::path MemberRestore::salvage_store(const fs::path& path) {
+  open_copy(path, store::RocksTables::Mode::kSalvage);
+  database_.reset();
   return staging_path_;
+}
+
+fs::path MemberRestore::complete_store(const fs::path& path) {
+  return store::find_missing_write(get_member_directory(path), path) ? salvage_store(path) : path;
 }
 
 const store::StateStore& MemberRestore::load_base(const fs::path& path, bool is_damaged,
                                                   paxos::LogIndex last_log_index) {
   using Mode = store::RocksTables::Mode;
   if (fs::is_directory(path)) {
-    copy_to_staging(path);
-    database_.emplace(staging_path_, is_damaged ? Mode::kSalvage : Mode::kReadWrite);
+    open_copy(path, is_damaged ? Mode::kSalvage : Mode::kReadWrite);
   } else {
     import_backup(path);
   }
@@ -70,7 +85,7 @@ void MemberRestore::import_backup(const fs::path& backup_file) {
 
 void MemberRestore::replace_store(NewGeneration generation) {
   generation.member_id = config_.member_id;
-  if (const std::string sync_position = directory_.read_recorded_position(); !sync_position.empty())
+  if (const std::string sync_position = directory_.read_progress().sync_position; !sync_position.empty())
     generation.recorded_incarnation = store::decode_number(sync_position);
   rewriter_->write_generation(generation);
   const std::string first_position = store::read_sync_position(database_->get_buffer().get_database());
@@ -84,13 +99,17 @@ void MemberRestore::replace_store(NewGeneration generation) {
     fs::rename(staging_path_, store_path);
     os::sync_parent_directory(store_path);
     // Only this store, and no copy of it, may start the generation without all members.
-    directory_.record_progress(first_position);
+    directory_.record_location();
+    store::ProgressRecorder(directory_.get_member_directory())
+        .record_progress({.store_identity = directory_.get_store_identity(),
+                          .sync_position = first_position,
+                          .counters = generation.counters});
   } catch (const std::system_error&) {
     if (fs::exists(store_path)) fs::rename(store_path, staging_path_);
     resolve_replacement();
     throw;
   }
-  store::CountersFile(directory_.get_counters_file()).raise_counters(generation.counters);
+  directory_.write_memory_position(first_position);
   resolve_replacement();
 }
 

@@ -19,6 +19,8 @@ class MemberRestore {
   // Copies the closed store at `path`, without the part of its write-ahead log from the first damaged record on.
   // Returns the copy's path, which is valid until the next call of a method.
   std::filesystem::path salvage_store(const std::filesystem::path& path);
+  // Returns `path`, or the path of such a copy if the store lacks the last write of its member's journal.
+  std::filesystem::path complete_store(const std::filesystem::path& path);
   // Copies the backup or the closed store at `path`, and applies its log up to `last_log_index`.
   const store::StateStore& load_base(const std::filesystem::path& path, bool is_damaged,
                                      paxos::LogIndex last_log_index);
@@ -27,6 +29,8 @@ class MemberRestore {
 
  private:
   void copy_to_staging(const std::filesystem::path& path) const;
+  // Opens a copy of the closed store at `path` as `database_`, with the last write of its member's journal.
+  void open_copy(const std::filesystem::path& path, store::RocksTables::Mode mode);
   void import_backup(const std::filesystem::path& backup_file);
   // If the previous store is at `replaced_path_`, archives it, or moves it back if no store has replaced it.
   void resolve_replacement() const;

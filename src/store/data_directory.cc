@@ -9,6 +9,7 @@
 
 #include "base/encoding.h"
 #include "net/event_loop.h"
+#include "store/blocking_database.h"
 #include "store/store_location.h"
 
 namespace clustermap::store {
@@ -16,7 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kSyncPositionBytes = 2 * kNumberBytes;
 constexpr size_t kProbeBytes = 32 << 20;
 constexpr size_t kReadBlockBytes = 1 << 20;
 constexpr int kReadAttemptCount = 4;
@@ -59,11 +59,25 @@ void copy_store(const fs::path& source, const fs::path& destination) {
   copy_files(source, destination, fs::copy_options::create_hard_links);
 }
 
-DataDirectory::DataDirectory(fs::path path, const fs::path& progress_file, std::string memory_file_prefix)
+std::shared_ptr<const WriteBatch> find_missing_write(const fs::path& member_directory, const fs::path& store_path) {
+  ProgressRecorder recorder(member_directory);
+  const MemberJournal* journal = recorder.find_journal();
+  if (journal == nullptr) return nullptr;
+  return journal->find_missing_write(BlockingDatabase(store_path, RocksTables::Mode::kReadOnly));
+}
+
+DataDirectory::DataDirectory(fs::path path, fs::path member_directory, std::string memory_file_prefix)
     : path_(std::move(path)),
-      sync_position_file_(progress_file, kSyncPositionBytes),
-      epoch_file_(progress_file.parent_path() / "epoch.bin", kNumberBytes),
+      member_directory_(std::move(member_directory)),
       memory_file_prefix_(std::move(memory_file_prefix)) {}
+
+void DataDirectory::complete_store() const try {
+  if (auto batch = find_missing_write(member_directory_, get_store_path()))
+    BlockingDatabase(get_store_path()).start_write(std::move(batch));
+} catch (const CorruptionError& error) {
+  // The next start salvages the store, and finds it behind the recorded sync position.
+  spdlog::error("store_corrupt error={}", error.what());
+}
 
 void DataDirectory::check_store_exists() const {
   if (read_store_identity().empty()) throw std::runtime_error(path_.string() + " has no store");
@@ -82,13 +96,14 @@ bool DataDirectory::is_original() const {
   const std::string identity = read_store_identity();
   const pb::StoreLocation location = read_store_location(get_store_path());
   return !identity.empty() && !location.is_retired() &&
-         (location.identity() == identity || sync_position_file_.read_contents().store_identity == identity);
+         (location.identity() == identity || read_progress().position_identity == identity);
 }
 
 void DataDirectory::disown_recorded_position(std::string_view min_position) {
-  const std::string sync_position =
-      std::max({read_recorded_position(), std::string(min_position), std::string(kSyncPositionBytes, '\0')});
-  sync_position_file_.write_contents(std::string(ProgressFile::kIdentityBytes, '\0'), sync_position);
+  ProgressRecorder recorder(member_directory_);
+  recorder.record_progress({.store_identity = std::string(os::ProgressFile::kIdentityBytes, '\0'),
+                            .sync_position = std::max({recorder.read_progress().sync_position, std::string(min_position),
+                                                       std::string(kSyncPositionBytes, '\0')})});
 }
 
 void DataDirectory::check_exportable() const {
@@ -103,10 +118,11 @@ void DataDirectory::check_exportable() const {
 
 void DataDirectory::export_store(const fs::path& destination, int64_t expiry_time_ms) {
   check_exportable();
+  complete_store();
   pb::StoreLocation exported;
   exported.mutable_permit()->set_expiry_time_ms(expiry_time_ms);
   exported.mutable_permit()->set_sync_position(
-      std::max(read_recorded_position(), read_memory_position(read_store_identity())));
+      std::max(read_progress().sync_position, read_memory_position(read_store_identity())));
   copy_files(get_store_path(), destination, fs::copy_options::none);
   pb::StoreLocation retired;
   retired.set_is_retired(true);
@@ -118,6 +134,7 @@ void DataDirectory::export_store(const fs::path& destination, int64_t expiry_tim
 bool DataDirectory::adopt_store() {
   check_store_exists();
   if (is_original()) return false;
+  complete_store();
   disown_recorded_position(read_store_location(get_store_path()).permit().sync_position());
   record_store_identity(get_store_path(), read_store_identity());
   return true;
@@ -199,37 +216,32 @@ const std::string& DataDirectory::get_store_identity() {
   return store_identity_;
 }
 
-ProgressFile DataDirectory::make_memory_file(std::string_view store_identity) const {
-  return {memory_file_prefix_ + encode_hex(store_identity), kSyncPositionBytes, ProgressFile::Lifetime::kUntilReboot};
+os::ProgressFile DataDirectory::make_memory_file(std::string_view store_identity) const {
+  return {memory_file_prefix_ + encode_hex(store_identity), kSyncPositionBytes, os::ProgressFile::Lifetime::kUntilReboot};
 }
-
-std::string DataDirectory::read_recorded_position() const { return sync_position_file_.read_contents().value; }
 
 std::string DataDirectory::read_memory_position(std::string_view store_identity) const {
   return memory_file_prefix_.empty() ? "" : make_memory_file(store_identity).read_contents().value;
 }
 
-EpochNumber DataDirectory::read_recorded_epoch() const {
-  const ProgressFile::Contents recorded = epoch_file_.read_contents();
-  return recorded.store_identity == read_store_identity() ? decode_number(recorded.value) : 0;
-}
-
-paxos::DiskVerdict DataDirectory::check_store(std::string_view stored_position, EpochNumber stored_epoch) const {
+paxos::DiskVerdict DataDirectory::check_store(const MemberProgress& recorded, std::string_view stored_position,
+                                              EpochNumber stored_epoch) const {
   using enum paxos::DiskVerdict;
-  const ProgressFile::Contents recorded = sync_position_file_.read_contents();
   const std::string identity = read_store_identity();
   const std::string memory_position = read_memory_position(identity);
-  if (std::max(recorded.value, memory_position) > stored_position) return kBehind;
+  if (std::max(recorded.sync_position, memory_position) > stored_position) return kBehind;
   if (!is_original()) return stored_position == std::string(kSyncPositionBytes, '\0') ? kUnverified : kCopied;
   // A store that lacks only an epoch has all its votes, but must not serve the older epoch.
-  if (recorded.store_identity != identity || read_recorded_epoch() > stored_epoch) return kUnverified;
+  if (recorded.position_identity != identity || (recorded.epoch_identity == identity && recorded.epoch > stored_epoch)) return kUnverified;
   return memory_position.empty() && !memory_file_prefix_.empty() ? kRebooted : kCurrent;
 }
 
-void DataDirectory::record_progress(std::string_view sync_position) {
+void DataDirectory::record_location() {
   if (!has_recorded_location_) record_store_identity(get_store_path(), get_store_identity());
   has_recorded_location_ = true;
-  sync_position_file_.write_contents(get_store_identity(), sync_position);
+}
+
+void DataDirectory::write_memory_position(std::string_view sync_position) {
   if (memory_file_prefix_.empty()) return;
   if (!memory_file_) memory_file_ = make_memory_file(get_store_identity());
   try {
@@ -238,15 +250,6 @@ void DataDirectory::record_progress(std::string_view sync_position) {
     spdlog::warn("progress_not_copied error={}", error.what());
     memory_file_prefix_.clear();
   }
-}
-
-void DataDirectory::record_epoch(EpochNumber epoch) try {
-  epoch_file_.write_contents(get_store_identity(), encode_number(epoch));
-  has_written_epoch_ = true;
-} catch (const std::system_error& error) {
-  // Only the creation needs free space outside the store, which must not be a condition for voting.
-  if (has_written_epoch_ || !epoch_file_.read_contents().value.empty()) throw;
-  if (!std::exchange(has_logged_epoch_failure_, true)) spdlog::warn("epoch_not_recorded error={}", error.what());
 }
 
 bool DataDirectory::is_disk_full() const {

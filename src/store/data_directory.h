@@ -1,27 +1,30 @@
 #pragma once
 
 #include "os/files.h"
+#include "os/progress_file.h"
 #include "paxos/types.h"
-#include "store/progress_file.h"
+#include "store/progress_recorder.h"
 #include "store/rocks_tables.h"
 
 namespace clustermap::store {
 
-inline constexpr std::string_view kCountersFileName = "counters.bin";
-inline constexpr std::string_view kProgressFileName = "progress.bin";
-
 // Copies a closed store durably. Its table files are immutable, so they become hard links.
 void copy_store(const std::filesystem::path& source, const std::filesystem::path& destination);
+
+// Returns the last write of the journal in `member_directory` if it is all that the closed store lacks, and else null.
+// Throws as RocksTables does.
+std::shared_ptr<const WriteBatch> find_missing_write(const std::filesystem::path& member_directory,
+                                                     const std::filesystem::path& store_path);
 
 // The files of one member's store. Methods throw std::system_error, or as RocksTables does.
 class DataDirectory {
  public:
-  // `progress_file` must be outside `path`, so that restoring `path` does not restore it. The counters file and the
-  // epoch file are beside it. Unless `memory_file_prefix` is empty, a file in a tmpfs whose path starts with it holds a
-  // copy of the sync position, which survives the rollback of every disk for as long as the kernel runs.
-  DataDirectory(std::filesystem::path path, const std::filesystem::path& progress_file,
-                std::string memory_file_prefix = {});
+  // The progress is recorded in `member_directory`, so that restoring `path` does not restore it. Unless
+  // `memory_file_prefix` is empty, a file in a tmpfs whose path starts with it holds a copy of the sync position, which
+  // survives the rollback of every disk for as long as the kernel runs.
+  DataDirectory(std::filesystem::path path, std::filesystem::path member_directory, std::string memory_file_prefix = {});
 
+  const std::filesystem::path& get_member_directory() const { return member_directory_; }
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_store_path() const { return path_ / "store"; }
 
@@ -47,21 +50,16 @@ class DataDirectory {
   // Blocks while it reads the whole store. Returns whether it archived the store.
   bool archive_unreadable_store() const;
 
-  // Empty if no sync position is recorded, or if the file is damaged.
-  std::string read_recorded_position() const;
+  MemberProgress read_progress() const { return ProgressRecorder(member_directory_).read_progress(); }
   // `stored_position` and `stored_epoch` are the last sync position and the last epoch in the store.
-  paxos::DiskVerdict check_store(std::string_view stored_position, EpochNumber stored_epoch) const;
-  // Both are durable on return. The store must have synced the value before: a power loss between two concurrent syncs
-  // would look like a loss of data, on all members at once.
-  void record_progress(std::string_view sync_position);
-  // If the epoch file cannot be created, logs a warning and records nothing. The next call tries again.
-  void record_epoch(EpochNumber epoch);
-  // 0 unless an epoch of the current store is recorded.
-  EpochNumber read_recorded_epoch() const;
-
-  std::filesystem::path get_counters_file() const {
-    return sync_position_file_.get_path().parent_path() / kCountersFileName;
-  }
+  paxos::DiskVerdict check_store(const MemberProgress& recorded, std::string_view stored_position,
+                                 EpochNumber stored_epoch) const;
+  // Read at the first call.
+  const std::string& get_store_identity();
+  // Makes the store the original. Call it after the store has synced a sync position, and before that is recorded.
+  void record_location();
+  // Call it after `sync_position` has been recorded.
+  void write_memory_position(std::string_view sync_position);
 
   // True if the disk takes a write of the size that opening the store needs.
   bool accepts_writes() const;
@@ -74,25 +72,23 @@ class DataDirectory {
   void check_store_exists() const;
   // The store is where it was created or adopted, so no other machine has its votes.
   bool is_original() const;
+  // Writes to the closed store what only the journal holds, before the journal stops describing this store.
+  void complete_store() const;
   std::unique_ptr<RocksTables> open_or_salvage_tables() const;
   // Keeps the recorded sync position, or raises it to `min_position`, as that of an unknown store.
   void disown_recorded_position(std::string_view min_position = {});
   // Empty if the store is absent.
   std::string read_store_identity() const;
-  const std::string& get_store_identity();
-  ProgressFile make_memory_file(std::string_view store_identity) const;
+  os::ProgressFile make_memory_file(std::string_view store_identity) const;
   // Empty after a reboot.
   std::string read_memory_position(std::string_view store_identity) const;
 
   std::filesystem::path path_;
-  ProgressFile sync_position_file_;
-  ProgressFile epoch_file_;
+  std::filesystem::path member_directory_;
   bool has_recorded_location_ = false;
-  bool has_written_epoch_ = false;
-  bool has_logged_epoch_failure_ = false;
   std::string memory_file_prefix_;  // Cleared after a failed write.
-  std::optional<ProgressFile> memory_file_;
-  std::string store_identity_;  // Read at the first write.
+  std::optional<os::ProgressFile> memory_file_;
+  std::string store_identity_;
 };
 
 }  // namespace clustermap::store

@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "store/generation_counters.h"
+#include "base/member_progress.h"
 
 // The only interface through which a replica reaches its disk. database.cc describes the rows.
 namespace clustermap::store {

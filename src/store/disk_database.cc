@@ -1,5 +1,7 @@
 #include "store/disk_database.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "store/log_store.h"
@@ -25,7 +27,7 @@ DiskDatabase::DiskDatabase(DataDirectory directory, Handlers handlers)
     failure = open_tables();
     stored_position_ = read_sync_position(*this);
     stored_epoch_ = read_stored_epoch(*this);
-    verdict_ = directory_.check_store(stored_position_, stored_epoch_);
+    verdict_ = directory_.check_store(recorder_->read_progress(), stored_position_, stored_epoch_);
   } catch (const std::runtime_error&) {
     if (tables_ || !directory_.is_disk_full()) throw;
     // A store that could not be created has nothing to read. The member reports the failure until there is space.
@@ -42,10 +44,23 @@ DiskDatabase::DiskDatabase(DataDirectory directory, Handlers handlers)
 
 std::exception_ptr DiskDatabase::open_tables() try {
   tables_ = directory_.open_tables();
+  recorder_.emplace(directory_.get_member_directory());
+  replay_missing_write();
   return nullptr;
 } catch (const StoreError&) {
+  tables_.reset();
   tables_ = std::make_unique<RocksTables>(directory_.get_store_path(), RocksTables::Mode::kReadOnly);
+  recorder_.emplace(directory_.get_member_directory());
   return std::current_exception();
+}
+
+void DiskDatabase::replay_missing_write() {
+  const MemberJournal* journal = recorder_->find_journal();
+  const std::shared_ptr<const WriteBatch> batch = journal != nullptr ? journal->find_missing_write(*this) : nullptr;
+  if (!batch) return;
+  tables_->write_batches({&batch, 1});
+  tables_->sync_writes();
+  spdlog::info("journal_replayed mutation_count={}", batch->mutations.size());
 }
 
 DiskDatabase::~DiskDatabase() {
@@ -81,25 +96,30 @@ void DiskDatabase::report_failure(const std::exception_ptr& failure) {
 }
 
 void DiskDatabase::track_progress(const WriteBatch& batch, UnsyncedWork& unsynced) {
-  if (batch.counters.epoch > stored_epoch_) unsynced.epoch = stored_epoch_ = batch.counters.epoch;
+  ProgressUpdate& update = unsynced.progress;
+  if (batch.counters.epoch > 0) update.counters = batch.counters;
+  if (batch.counters.epoch > stored_epoch_) update.epoch = stored_epoch_ = batch.counters.epoch;
   if (batch.sync_position.empty()) return;
-  unsynced.sync_position = batch.sync_position;
-  // A store that has a new sync position also has every earlier epoch.
-  if (std::exchange(stored_position_, batch.sync_position) != batch.sync_position) unsynced.epoch = 0;
+  update.sync_position = batch.sync_position;
+  // A store that has a new sync position also has every earlier epoch. Release 0.5's files need a sync for each.
+  const bool is_new_position = std::exchange(stored_position_, batch.sync_position) != batch.sync_position;
+  if (is_new_position && recorder_->find_journal() == nullptr) update.epoch.reset();
 }
 
 void DiskDatabase::run_writer() {
-  // After a crash of the process, the store may hold an epoch that no sync has recorded. This also creates the file.
-  if (stored_epoch_ >= directory_.read_recorded_epoch()) directory_.record_epoch(stored_epoch_);
+  // After a crash of the process, the store may hold an epoch that no sync has recorded.
+  const std::string& identity = directory_.get_store_identity();
+  if (const MemberProgress recorded = recorder_->read_progress();
+      recorded.epoch_identity != identity || recorded.epoch <= stored_epoch_) {
+    recorder_->record_progress({.store_identity = identity, .epoch = stored_epoch_});
+  }
   WriteProgress progress;
   UnsyncedWork unsynced;
-  GenerationCounters counters;
   size_t unreported_bytes = 0;
   const auto record_batch = [&](const WriteBatch& batch) {
     progress.written_sequence = batch.sequence;
     unsynced.first_retained_block = batch.first_retained_block;
     track_progress(batch, unsynced);
-    if (batch.counters.epoch > 0) counters = batch.counters;
     if (batch.sync == Sync::kImmediate) unsynced.sync_deadline = Clock::time_point();
     if (batch.sync == Sync::kDeferred && !unsynced.sync_deadline)
       unsynced.sync_deadline = Clock::now() + kMaxSyncDeferral;
@@ -108,12 +128,11 @@ void DiskDatabase::run_writer() {
       if (mutation.kind == Mutation::Kind::kDiscardRange) unsynced.discards[mutation.table] = mutation;
     }
   };
-  while (const auto batches = take_batches(unsynced.sync_deadline)) {
-    tables_->write_batches(*batches);
-    request_filter_.add_keys(*batches);
+  while (auto batches = take_batches(unsynced.sync_deadline)) {
     for (const auto& batch : *batches) record_batch(*batch);
-    counters_file_.raise_counters(counters);
-    if (unsynced.sync_deadline && Clock::now() >= *unsynced.sync_deadline) {
+    const bool is_sync_due = unsynced.sync_deadline && Clock::now() >= *unsynced.sync_deadline;
+    write_batches(std::move(*batches), is_sync_due);
+    if (is_sync_due) {
       sync_writes(std::exchange(unsynced, {}));
       progress.synced_sequence = progress.written_sequence;
     } else if (unreported_bytes < kMaxUnreportedBytes) {
@@ -136,11 +155,32 @@ std::optional<DiskDatabase::Batches> DiskDatabase::take_batches(std::optional<Cl
   return std::exchange(queued_batches_, {});
 }
 
+void DiskDatabase::write_batches(Batches batches, bool precedes_sync) {
+  if (MemberJournal* journal = recorder_->find_journal()) {
+    if (precedes_sync) batches.push_back(journal->make_sequence_batch());
+    journal->add_batches(batches);
+  }
+  tables_->write_batches(batches);
+  request_filter_.add_keys(batches);
+}
+
 void DiskDatabase::sync_writes(UnsyncedWork work) {
   const Clock::time_point start_time = Clock::now();
-  tables_->sync_writes();
-  if (!work.sync_position.empty()) directory_.record_progress(work.sync_position);
-  if (work.epoch > 0) directory_.record_epoch(work.epoch);
+  ProgressUpdate& update = work.progress;
+  update.store_identity = directory_.get_store_identity();
+  const auto sync_store = [&] {
+    tables_->sync_writes();
+    if (!update.sync_position.empty()) directory_.record_location();
+  };
+  if (MemberJournal* journal = recorder_->find_journal()) {
+    journal->sync_with_store(update, directory_.get_store_path(), sync_store);
+  } else {
+    sync_store();
+    recorder_->record_progress(update);
+    if (find_row(Table::kState, kFormatVersionKey) == encode_number(kGenerationFormatVersion))
+      recorder_->switch_to_journal();
+  }
+  if (!update.sync_position.empty()) directory_.write_memory_position(update.sync_position);
   tables_->set_first_retained_block(work.first_retained_block);
   const std::lock_guard lock(mutex_);
   for (auto& [table, mutation] : work.discards) due_discards_[table] = std::move(mutation);

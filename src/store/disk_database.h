@@ -59,14 +59,15 @@ class DiskDatabase final : public Database {
   // What becomes due at the next fsync.
   struct UnsyncedWork {
     std::optional<Clock::time_point> sync_deadline;
-    std::string sync_position;
-    EpochNumber epoch = 0;  // 0 unless it was stored after the last change of the sync position.
+    ProgressUpdate progress;
     uint64_t first_retained_block = 0;
     Discards discards;
   };
 
   // Returns the failure if the store could be opened only for reading.
   std::exception_ptr open_tables();
+  // Writes what only the journal holds, after a power loss between the two syncs.
+  void replay_missing_write();
   void run_until_failure(const std::function<void()>& work);
   void report_failure(const std::exception_ptr& failure);
   void track_progress(const WriteBatch& batch, UnsyncedWork& unsynced);
@@ -77,17 +78,18 @@ class DiskDatabase final : public Database {
   void run_writer();
   // Waits for a batch or for `deadline`. Returns nullopt when this object is being destroyed.
   std::optional<Batches> take_batches(std::optional<Clock::time_point> deadline);
+  void write_batches(Batches batches, bool precedes_sync);
   void sync_writes(UnsyncedWork work);
   void run_maintenance();
   void measure_directory();
 
   DataDirectory directory_;
-  CountersFile counters_file_{directory_.get_counters_file()};
   Handlers handlers_;
   std::unique_ptr<RocksTables> tables_;
   RequestFilter request_filter_;
   paxos::DiskVerdict verdict_ = paxos::DiskVerdict::kUnverified;
   // Only the writer thread uses these after the construction.
+  std::optional<ProgressRecorder> recorder_;
   std::string stored_position_;
   EpochNumber stored_epoch_ = 0;
 

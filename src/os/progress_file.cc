@@ -1,14 +1,14 @@
-#include "store/progress_file.h"
+#include "os/progress_file.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-namespace clustermap::store {
+namespace clustermap::os {
 
-std::shared_ptr<os::File> ProgressFile::open_file(int flags) const {
-  if (lifetime_ == Lifetime::kDurable) return std::make_shared<os::File>(path_, flags, 0600);
-  auto file = std::make_shared<os::File>(path_, flags | O_NOFOLLOW | O_NONBLOCK, 0600);
+std::shared_ptr<File> ProgressFile::open_file(int flags) const {
+  if (lifetime_ == Lifetime::kDurable) return std::make_shared<File>(path_, flags, 0600);
+  auto file = std::make_shared<File>(path_, flags | O_NOFOLLOW | O_NONBLOCK, 0600);
   struct stat status{};
   file->check_result(fstat(file->get_descriptor(), &status), "cannot stat ");
   if (status.st_uid != geteuid() || status.st_nlink != 1) {
@@ -33,7 +33,7 @@ void ProgressFile::write_contents(std::string_view store_identity, std::string_v
   // A write to part of an unreadable sector would fail too.
   if (is_first_write && read_contents().value.empty()) std::filesystem::remove(path_);
   // Overwriting needs no free space, so a full file system outside the store does not stop this member from voting.
-  const std::shared_ptr<os::File> file = is_first_write ? open_file(O_WRONLY | O_CREAT) : output_;
+  const std::shared_ptr<File> file = is_first_write ? open_file(O_WRONLY | O_CREAT) : output_;
   const std::string bytes = std::string(store_identity).append(value);
   const size_t written_bytes =
       file->check_result(pwrite(file->get_descriptor(), bytes.data(), bytes.size(), 0), "cannot write ");
@@ -42,9 +42,9 @@ void ProgressFile::write_contents(std::string_view store_identity, std::string_v
   }
   if (lifetime_ == Lifetime::kDurable) {
     file->check_result(fdatasync(file->get_descriptor()), "cannot sync ");
-    if (is_first_write) os::sync_parent_directory(path_);
+    if (is_first_write) sync_parent_directory(path_);
   }
   output_ = file;
 }
 
-}  // namespace clustermap::store
+}  // namespace clustermap::os

@@ -2,7 +2,7 @@
 
 #include "os/files.h"
 
-namespace clustermap::store {
+namespace clustermap::os {
 
 // A file outside the store that holds the store's identity, followed by a value of fixed size that shows how far the
 // store has been synced. Methods throw std::system_error.
@@ -28,12 +28,12 @@ class ProgressFile {
   void write_contents(std::string_view store_identity, std::string_view value);
 
  private:
-  std::shared_ptr<os::File> open_file(int flags) const;
+  std::shared_ptr<File> open_file(int flags) const;
 
   std::filesystem::path path_;
   size_t value_bytes_;
   Lifetime lifetime_;
-  std::shared_ptr<os::File> output_;
+  std::shared_ptr<File> output_;
 };
 
-}  // namespace clustermap::store
+}  // namespace clustermap::os
