@@ -39,8 +39,8 @@ void create_export_directory(const NodeConfig& config, const fs::path& directory
 // Copies all that the successor needs except the store. The recorded sync position describes only this machine's.
 void copy_member_files(const NodeConfig& config, const fs::path& directory) {
   for (const fs::path& file : fs::directory_iterator(config.file.parent_path())) {
-    const bool has_position =
-        file.filename() == store::MemberJournal::kFileName || file.filename() == compat::ProgressFiles::kPositionFileName;
+    const bool has_position = file.filename() == store::MemberJournal::kFileName ||
+                              file.filename() == compat::ProgressFiles::kPositionFileName;
     if (fs::is_regular_file(file) && !has_position) fs::copy(file, directory);
   }
   const fs::path data_directory = directory / config.data_directory.filename();

@@ -114,10 +114,10 @@ std::set<fs::path> list_archived_stores(const fs::path& data_directory) {
 
 void check_member_directory(const fs::path& directory, std::string_view cluster_id) {
   if (std::ranges::none_of(kMemberFileNames, [&](const char* name) { return fs::exists(directory / name); })) {
-    throw std::runtime_error(
-        fmt::format("--member-dir {} has none of config.toml, journal.bin, counters.bin, revocations.bin and data; name each "
-                    "member's own directory, and omit a member of which no file is left",
-                    directory.string()));
+    throw std::runtime_error(fmt::format(
+        "--member-dir {} has none of config.toml, journal.bin, counters.bin, revocations.bin and data; name each "
+        "member's own directory, and omit a member of which no file is left",
+        directory.string()));
   }
   if (!fs::exists(directory / "config.toml")) return;
   if (const std::string other_id = load_node_config(directory / "config.toml").cluster_id; other_id != cluster_id) {
@@ -178,7 +178,8 @@ void InputReader::add_member_directory(const fs::path& directory) {
                                       read_change_time_ms(counters_file),
                                       kUnsyncedCountersMs});
   } else if (recorder.has_damaged_counters()) {
-    throw std::runtime_error(counters_file.string() + " is damaged; delete it, and name other members with --member-dir");
+    throw std::runtime_error(counters_file.string() +
+                             " is damaged; delete it, and name other members with --member-dir");
   }
 
   const EpochNumber synced_epoch = progress.epoch;

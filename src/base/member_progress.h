@@ -29,7 +29,8 @@ struct ProgressUpdate {
 };
 
 // A store that replaces a lost one records its epochs at once, and its sync position only once it has recovered. The
-// two therefore name their stores separately. The strings are empty if nothing is recorded, or if the record is damaged.
+// two therefore name their stores separately. The strings are empty if nothing is recorded, or if the record is
+// damaged.
 struct MemberProgress {
   std::string position_identity{};
   std::string sync_position{};

@@ -14,7 +14,7 @@ struct NewGeneration {
   MemberId member_id = 0;  // The member that holds the store.
   pb::PaxosConfiguration members;
   std::set<MemberId> former_member_ids{};  // Those that are not in `members` count as removed.
-  GenerationCounters counters;      // Of the first epoch and command; above those of the store.
+  GenerationCounters counters;             // Of the first epoch and command; above those of the store.
   int64_t time_ms = 0;
   int64_t min_log_time_ms = 0;        // The first ballot and incarnations derive from this, if it exceeds `time_ms`.
   uint64_t recorded_incarnation = 0;  // The highest that is known of earlier generations.

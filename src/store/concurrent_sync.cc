@@ -18,7 +18,7 @@ bool can_share_flush(const os::File& file, const std::filesystem::path& store_pa
   struct statfs file_system{};
   return fstat(file.get_descriptor(), &file_status) == 0 && stat(store_path.c_str(), &store_status) == 0 &&
          file_status.st_dev == store_status.st_dev && fstatfs(file.get_descriptor(), &file_system) == 0 &&
-         file_system.f_type == EXT4_SUPER_MAGIC && !getenv("NOSHARE");
+         file_system.f_type == EXT4_SUPER_MAGIC;
 }
 
 }  // namespace

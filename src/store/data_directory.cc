@@ -101,9 +101,10 @@ bool DataDirectory::is_original() const {
 
 void DataDirectory::disown_recorded_position(std::string_view min_position) {
   ProgressRecorder recorder(member_directory_);
-  recorder.record_progress({.store_identity = std::string(os::ProgressFile::kIdentityBytes, '\0'),
-                            .sync_position = std::max({recorder.read_progress().sync_position, std::string(min_position),
-                                                       std::string(kSyncPositionBytes, '\0')})});
+  recorder.record_progress(
+      {.store_identity = std::string(os::ProgressFile::kIdentityBytes, '\0'),
+       .sync_position = std::max({recorder.read_progress().sync_position, std::string(min_position),
+                                  std::string(kSyncPositionBytes, '\0')})});
 }
 
 void DataDirectory::check_exportable() const {
@@ -217,7 +218,8 @@ const std::string& DataDirectory::get_store_identity() {
 }
 
 os::ProgressFile DataDirectory::make_memory_file(std::string_view store_identity) const {
-  return {memory_file_prefix_ + encode_hex(store_identity), kSyncPositionBytes, os::ProgressFile::Lifetime::kUntilReboot};
+  return {memory_file_prefix_ + encode_hex(store_identity), kSyncPositionBytes,
+          os::ProgressFile::Lifetime::kUntilReboot};
 }
 
 std::string DataDirectory::read_memory_position(std::string_view store_identity) const {
@@ -232,7 +234,8 @@ paxos::DiskVerdict DataDirectory::check_store(const MemberProgress& recorded, st
   if (std::max(recorded.sync_position, memory_position) > stored_position) return kBehind;
   if (!is_original()) return stored_position == std::string(kSyncPositionBytes, '\0') ? kUnverified : kCopied;
   // A store that lacks only an epoch has all its votes, but must not serve the older epoch.
-  if (recorded.position_identity != identity || (recorded.epoch_identity == identity && recorded.epoch > stored_epoch)) return kUnverified;
+  if (recorded.position_identity != identity || (recorded.epoch_identity == identity && recorded.epoch > stored_epoch))
+    return kUnverified;
   return memory_position.empty() && !memory_file_prefix_.empty() ? kRebooted : kCurrent;
 }
 

@@ -22,7 +22,8 @@ class DataDirectory {
   // The progress is recorded in `member_directory`, so that restoring `path` does not restore it. Unless
   // `memory_file_prefix` is empty, a file in a tmpfs whose path starts with it holds a copy of the sync position, which
   // survives the rollback of every disk for as long as the kernel runs.
-  DataDirectory(std::filesystem::path path, std::filesystem::path member_directory, std::string memory_file_prefix = {});
+  DataDirectory(std::filesystem::path path, std::filesystem::path member_directory,
+                std::string memory_file_prefix = {});
 
   const std::filesystem::path& get_member_directory() const { return member_directory_; }
   const std::filesystem::path& get_path() const { return path_; }

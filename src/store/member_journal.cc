@@ -54,7 +54,8 @@ std::string read_pages(const std::filesystem::path& path) {
   std::string contents(kFileBytes, '\0');
   size_t offset = 0;
   for (ssize_t size = 0; offset < kFileBytes; offset += file.check_result(size, "cannot read ")) {
-    size = pread(file.get_descriptor(), &contents[offset], kPageBytes - offset % kPageBytes, static_cast<off_t>(offset));
+    size =
+        pread(file.get_descriptor(), &contents[offset], kPageBytes - offset % kPageBytes, static_cast<off_t>(offset));
     if (size == 0 || (size < 0 && errno == EIO)) break;
   }
   contents.resize(offset);

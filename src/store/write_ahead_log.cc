@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <boost/crc.hpp>
+#include <chrono>
 #include <cstring>
 #include <random>
+#include <utility>
 
 #include "os/files.h"
 
@@ -26,8 +28,10 @@ constexpr size_t kHeaderBytes = 7;
 constexpr uint32_t kChecksumMaskOffset = 0xa282ead8;
 constexpr size_t kSectorBytes = 512;
 
-// Zeros double the bytes written, which costs more than the metadata of larger writes.
+// Zeros double the bytes written, which costs more than the metadata of large and frequent writes. Writes also grow
+// when syncs are slow, and then the second flush that metadata needs costs most.
 constexpr size_t kMaxMeanWriteBytes = 8 << 10;
+constexpr double kMaxBytesPerSecond = 16 << 20;
 constexpr size_t kFirstFillOffset = 64 << 10;
 constexpr size_t kMinFillBytes = 256 << 10;
 
@@ -78,12 +82,16 @@ class ZeroFillingLog final : public rocksdb::FSWritableFileOwnerWrapper {
  private:
   void start_interval() {
     static constexpr std::array<char, kBlockBytes> kZeros{};
-    const bool has_small_writes = size_bytes_ - interval_start_ < write_count_ * kMaxMeanWriteBytes;
+    const auto now = std::chrono::steady_clock::now();
+    const std::chrono::duration<double> duration = now - std::exchange(interval_start_time_, now);
+    const size_t written_bytes = size_bytes_ - interval_start_;
+    const bool should_fill = written_bytes < write_count_ * kMaxMeanWriteBytes ||
+                             static_cast<double>(written_bytes) < duration.count() * kMaxBytesPerSecond;
     write_count_ = 0;
     interval_start_ = size_bytes_;
     // The size is random, because all members write the same entries and would otherwise all be delayed at once.
     interval_end_ = size_bytes_ + kMinFillBytes + random_engine_() % kMinFillBytes;
-    for (size_t offset = size_bytes_; has_small_writes && offset < interval_end_; offset += kZeros.size()) {
+    for (size_t offset = size_bytes_; should_fill && offset < interval_end_; offset += kZeros.size()) {
       // After a failure, the log grows with each write.
       if (pwrite(file_->get_descriptor(), kZeros.data(), kZeros.size(), static_cast<off_t>(offset)) < 0) return;
     }
@@ -94,6 +102,7 @@ class ZeroFillingLog final : public rocksdb::FSWritableFileOwnerWrapper {
   size_t size_bytes_ = 0;
   size_t write_count_ = 0;  // Since interval_start_.
   size_t interval_start_ = 0;
+  std::chrono::steady_clock::time_point interval_start_time_ = std::chrono::steady_clock::now();
   size_t interval_end_ = kFirstFillOffset;
 };
 

@@ -9,9 +9,9 @@ namespace rocksdb {
 class FileSystem;
 }  // namespace rocksdb
 
-// While writes are small, RocksDB's write-ahead log is filled with zeros in advance, so that an fsync writes no
-// metadata. A power loss can then leave any of the unsynced sectors zero, where it would otherwise shorten the file.
-// See journal/commit-packets-and-syncs.md.
+// While writes are small or infrequent, RocksDB's write-ahead log is filled with zeros in advance, so that an fsync
+// writes no metadata. A power loss can then leave any of the unsynced sectors zero, where it would otherwise shorten
+// the file. See journal/commit-packets-and-syncs.md.
 namespace clustermap::store {
 
 // Returns the offset of the first record of `log` that fails its checksum and lacks a sector, or else the log's size.

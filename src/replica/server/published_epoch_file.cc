@@ -11,6 +11,8 @@ namespace clustermap::replica {
 namespace {
 
 constexpr size_t kMaxObsoleteBytes = 4 << 20;
+// A single stall of this file's disk must not defer all later syncs for as long.
+constexpr net::Clock::duration kMaxSyncDeferral = std::chrono::milliseconds(250);
 
 std::string read_contents(const std::filesystem::path& path) try {
   return os::read_file(path);
@@ -83,7 +85,7 @@ void PublishedEpochFile::add_record(Record record) {
 void PublishedEpochFile::record_delta(const pb::EpochDelta& delta) {
   if (!node_.is_sync_overdue()) return;
   const std::string bytes = delta.SerializeAsString();
-  add_record({delta.epoch(), store::encode_number(bytes.size()) + bytes});
+  add_record({delta.epoch(), store::encode_number(bytes.size()) + bytes, net::Clock::now()});
   ++unwritten_count_;
   write_records();
 }
@@ -106,6 +108,7 @@ void PublishedEpochFile::drop_synced_deltas() {
     record_bytes_ -= records_.front().bytes.size();
   unwritten_count_ = std::min(unwritten_count_, records_.size());
   write_records();
+  sync_file();
 }
 
 void PublishedEpochFile::write_records() {
@@ -128,11 +131,15 @@ void PublishedEpochFile::write_records() {
 }
 
 void PublishedEpochFile::sync_file() {
-  if (!needs_sync_ || std::exchange(is_syncing_, true)) return;
+  if (!needs_sync_ || is_syncing_ || records_.empty()) return;
+  const net::Clock::time_point start_time = net::Clock::now();
+  if (start_time < records_.front().publication_time + sync_deferral_) return;
+  is_syncing_ = true;
   needs_sync_ = false;
   sync_thread_.run_task(std::bind_front(sync_contents, path_, !std::exchange(has_synced_directory_, true)),
-                        [this](const std::string& error) {
+                        [this, start_time](const std::string& error) {
                           is_syncing_ = false;
+                          sync_deferral_ = std::min(2 * (net::Clock::now() - start_time), kMaxSyncDeferral);
                           check_result(error);
                           sync_file();
                         });

@@ -24,10 +24,13 @@ class PublishedEpochFile {
   struct Record {
     EpochNumber epoch;
     std::string bytes;  // The size of an encoded EpochDelta, and that message.
+    net::Clock::time_point publication_time{};
   };
 
   void add_record(Record record);
   void write_records();
+  // A sync of this file delays those of the votes on the same device, and is needless once the store has the epochs. It
+  // therefore starts only when a record has waited for the store twice as long as the previous sync took.
   void sync_file();
   void check_result(const std::string& error);
 
@@ -37,6 +40,7 @@ class PublishedEpochFile {
   size_t record_bytes_ = 0;
   size_t unwritten_count_ = 0;        // Of the last `records_`.
   std::optional<size_t> file_bytes_;  // Absent if the file may end in an incomplete record.
+  net::Clock::duration sync_deferral_{};
   bool needs_replacement_ = false;
   bool has_synced_directory_ = false;
   bool is_writing_ = false;

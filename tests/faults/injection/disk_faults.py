@@ -83,7 +83,7 @@ def restore_disk_with_lagging_members(injector):
 
 
 def revert_volume_with_lagging_members(injector):
-    """progress.bin is rolled back too, but the machine keeps running, so the member must detect it alone."""
+    """journal.bin is rolled back too, but the machine keeps running, so the member must detect it alone."""
     members = injector.shuffle_members()
     with save_directory(members[0], members[0].directory, keeps_identity=True) as restore_copy:
         lose_disk_with_lagging_members(injector, members, restore_copy)

@@ -93,7 +93,7 @@ def restore_repeatedly(injector):
     for process in paused_host.processes + agent_host.processes:
         process.send_signal(signal.SIGSTOP)
     restore_cluster(injector, first_backup)
-    restore_cluster(injector, second_backup, erased_names=("counters.bin", "progress.bin", "members.bin"))
+    restore_cluster(injector, second_backup, erased_names=("journal.bin", "members.bin"))
     injector.start_processes()
     restore_cluster(injector)
     fence_subscribers(injector, fenced_subscribers, agent_host)

@@ -119,6 +119,38 @@ def test_loss_of_only_the_last_epoch_is_detected_after_a_power_loss(create_clust
     assert status.suspect or status.epoch >= epoch
 
 
+@pytest.mark.parametrize("sector_index", [0, 1])
+def test_damage_to_the_last_write_in_both_files_is_detected(create_cluster, mount_disk, sector_index):
+    cluster = create_cluster(member_count=3, start=False)
+    member = cluster.members[1]
+    disk = mount_disk(member.directory)
+    cluster.start()
+    epoch = create_daemons(cluster, range(DAEMON_COUNT))["epoch"]
+    wait_until(lambda: read_replica_status(member).epoch >= epoch, f"epoch {epoch}")
+    cut_power(cluster.members, [disk])
+    zero_log_sector(member, lambda log: (len(log.rstrip(b"\0")) - 1) // SECTOR_BYTES * SECTOR_BYTES)
+    with (member.directory / "journal.bin").open("r+b") as journal:
+        journal.seek(sector_index * SECTOR_BYTES)
+        journal.write(bytes(SECTOR_BYTES))
+    status = read_start_status(member)
+    assert status.suspect or status.epoch >= epoch
+
+
+def test_power_loss_between_the_syncs_of_two_disks_leaves_the_member_intact(create_cluster, mount_disk):
+    """The truncation stands for a last sync that only the journal's disk has completed."""
+    cluster = create_cluster(member_count=3, start=False)
+    member = cluster.members[1]
+    disks = [mount_disk(member.data_directory)]
+    cluster.start()
+    epoch = create_daemons(cluster, [0])["epoch"]
+    wait_until(lambda: read_replica_status(member).epoch >= epoch, f"epoch {epoch}")
+    cut_power(cluster.members, disks)
+    log_file = max(member.data_directory.glob("store/*.log"))
+    os.truncate(log_file, len(log_file.read_bytes().rstrip(b"\0")) - 1)
+    status = read_start_status(member)
+    assert not status.suspect and status.epoch >= epoch
+
+
 def test_rollback_of_the_data_disk_is_detected_after_a_power_loss(create_cluster, mount_disk):
     cluster = create_cluster(member_count=3, start=False)
     member = cluster.members[1]

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
+from harness.releases import OLD_PROGRAM, requires_release
 from harness.replica_connection import (
     create_daemons,
     list_daemon_ids,
@@ -14,7 +15,7 @@ from harness.replica_connection import (
     read_replica_status,
     wait_for_warning,
 )
-from harness.upgrades import start_first_store
+from harness.upgrades import start_first_store, switch_module
 
 SHORT_LOG = {"replica": {"retained_log_bytes": 2000}}
 
@@ -104,7 +105,7 @@ def start_with_unreadable_file(member, file, link):
     member.start(command_prefix=["env", *environment])
 
 
-@pytest.mark.parametrize("name", ["progress.bin", "members.bin"])
+@pytest.mark.parametrize("name", ["journal.bin", "members.bin"])
 def test_member_replaces_an_unreadable_file_beside_its_store(create_cluster, tmp_path, name):
     cluster = create_cluster(member_count=3)
     member = cluster.members[0]
@@ -113,6 +114,39 @@ def test_member_replaces_an_unreadable_file_beside_its_store(create_cluster, tmp
     start_with_unreadable_file(member, member.directory / name, tmp_path / "unreadable")
     check_member_is_complete(cluster, member, 3)
     assert not (member.directory / name).samefile(tmp_path / "unreadable")
+
+
+@requires_release
+def test_upgraded_member_replaces_an_unreadable_progress_file(create_cluster, tmp_path):
+    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    member = cluster.members[0]
+    create_daemons(cluster, range(3))
+    member.kill()
+    member.program = "clustermapd"
+    start_with_unreadable_file(member, member.directory / "progress.bin", tmp_path / "unreadable")
+    check_member_is_complete(cluster, member, 3)
+    assert not (member.directory / "progress.bin").samefile(tmp_path / "unreadable")
+
+
+@requires_release
+def test_member_keeps_the_progress_files_of_the_previous_release_until_the_finalization(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=1)
+    (member,) = cluster.members
+
+    def restart_member(program, daemon_id):
+        member.kill()
+        log_offset = member.log_file.stat().st_size
+        member.start(program)
+        create_daemons(cluster, [daemon_id])
+        assert b"suspect=true" not in member.log_file.read_bytes()[log_offset:]
+
+    for daemon_id, program in enumerate(["clustermapd", OLD_PROGRAM, "clustermapd"]):
+        restart_member(program, daemon_id)
+    assert not (member.directory / "journal.bin").exists()
+    switch_module(member)
+    restart_member("clustermapd", 3)
+    names = {file.name for file in member.directory.iterdir()}
+    assert "journal.bin" in names and not names & {"progress.bin", "epoch.bin", "counters.bin"}
 
 
 @pytest.mark.parametrize("is_persistent", [True, False])

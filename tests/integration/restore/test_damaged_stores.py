@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-from harness.replica_connection import wait_for_warning
+from harness import wait_until
+from harness.replica_connection import read_replica_status, wait_for_warning
 from harness.restores import erase_member, restore_cluster, run_restore, save_backup
 from integration.restore.support import FENCE, copy_directory, list_items, write_cache
 
@@ -48,6 +49,21 @@ def test_damaged_store_needs_a_covering_input_or_a_decision(create_cluster, tmp_
     assert {file: file.read_bytes() for file in store_directory.iterdir()} == expected_files
 
 
+def test_restore_takes_the_last_write_from_the_journal(create_cluster, tmp_path):
+    """A power loss can leave the journal one sync ahead of an intact store."""
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    cluster.apply_command(FENCE)
+    epoch = cluster.apply_command(MARKER)["epoch"]
+    wait_until(lambda: read_replica_status(member).epoch >= epoch, f"epoch {epoch}")
+    member.kill()
+    log_file = max(copy_directory(member, tmp_path / "copy").glob("data/store/*.log"))
+    os.truncate(log_file, len(log_file.read_bytes().rstrip(b"\0")) - 1)
+    erase_member(member)
+    restore_cluster(cluster, "--member-dir", tmp_path / "copy")
+    assert len(list_items(cluster, "attributes")) == 1
+
+
 def truncate_new_store(store_directory):
     """Leaves what a process has written before it adds the column families."""
     manifest = next(store_directory.glob("MANIFEST-*"))
@@ -81,7 +97,7 @@ def test_damaged_side_file_is_named(create_cluster):
     cluster = create_cluster(member_count=1)
     (member,) = cluster.members
     member.terminate()
-    for name in ("counters.bin", "revocations.bin"):
+    for name in ("journal.bin", "counters.bin", "revocations.bin"):
         (member.directory / name).write_bytes(b"damaged")
         assert f"{name} is damaged" in run_restore(member, exit_code=1).stderr
         (member.directory / name).unlink()

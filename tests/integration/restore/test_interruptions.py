@@ -36,18 +36,18 @@ def test_restore_that_fills_the_disk_keeps_the_previous_store(create_cluster, tm
 
 
 @requires_root
-def test_restore_that_cannot_write_the_progress_file_keeps_the_previous_store(create_cluster, tmp_path):
+def test_restore_that_cannot_write_the_journal_file_keeps_the_previous_store(create_cluster, tmp_path):
     cluster = create_cluster(member_count=1)
     member = cluster.members[0]
     backup_file = save_backup(cluster, tmp_path / "backup")
     create_daemons(cluster, [1])
     member.terminate()
-    progress_file = member.directory / "progress.bin"
-    subprocess.run(["mount", "--bind", "-o", "ro", progress_file, progress_file], check=True)
+    journal_file = member.directory / "journal.bin"
+    subprocess.run(["mount", "--bind", "-o", "ro", journal_file, journal_file], check=True)
     try:
-        assert "progress.bin" in run_restore(member, "--file", backup_file, exit_code=1).stderr
+        assert "journal.bin" in run_restore(member, "--file", backup_file, exit_code=1).stderr
     finally:
-        subprocess.run(["umount", progress_file], check=True)
+        subprocess.run(["umount", journal_file], check=True)
     assert list_daemon_ids(cluster.start()) == [1]
 
 

@@ -19,7 +19,7 @@ from integration.restore.support import (
 )
 
 
-@pytest.mark.parametrize("erased_names", [["data"], ["data", "progress.bin", "members.bin"]])
+@pytest.mark.parametrize("erased_names", [["data"], ["data", "journal.bin", "members.bin"]])
 def test_majority_that_lost_its_disks_takes_no_write_until_a_restore(cluster, erased_names):
     kept_members, erased_members = cluster.members[:2], cluster.members[2:]
     create_daemons(cluster, [1])

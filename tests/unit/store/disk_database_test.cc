@@ -2,85 +2,16 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
-#include <sys/resource.h>
 
-#include <csignal>
 #include <fstream>
 #include <future>
 
 #include "store/log_store.h"
 #include "store/write_ahead_log.h"
-#include "unit/store/test_store.h"
+#include "unit/store/disk_database_fixture.h"
 
 namespace clustermap::store {
 namespace {
-
-namespace fs = std::filesystem;
-using enum paxos::DiskVerdict;
-
-class DiskDatabaseTest : public testing::Test {
- protected:
-  DiskDatabase& open_database() {
-    return database.emplace(
-        directory, DiskDatabase::Handlers{.on_progress = [this](WriteProgress) { sync_promises.back().set_value(); },
-                                          .on_failure = [](const std::exception_ptr&) {}});
-  }
-
-  // Opens the store, appends log entries with one fsync each, and closes it.
-  void append_entries(int count) {
-    WriteBuffer buffer(open_database());
-    LogStore log(buffer);
-    for (size_t index = log.load_state().entries.size() + 1; count > 0; --count, ++index) {
-      pb::PaxosEntry entry;
-      entry.set_index(index);
-      entry.set_payload(std::string(1000, 'x'));
-      paxos::Write write{.entries = {std::make_shared<pb::PaxosEntry>(entry)}};
-      write.state.mutable_sync_position()->set_write_sequence(index);
-      log.write_state(write);
-      buffer.request_sync(index % 2 == 0 ? Sync::kImmediate : Sync::kDeferred);
-      const std::future<void> sync_result = sync_promises.emplace_back().get_future();
-      buffer.submit_batch();
-      ASSERT_EQ(sync_result.wait_for(std::chrono::minutes(1)), std::future_status::ready);
-    }
-    database.reset();
-  }
-
-  size_t count_entries() {
-    WriteBuffer buffer(*database);
-    return LogStore(buffer).load_state().entries.size();
-  }
-
-  fs::path find_largest_file(std::string_view extension) const {
-    std::pair<uintmax_t, fs::path> largest;
-    for (const auto& file : fs::directory_iterator(directory.get_store_path())) {
-      if (file.path().extension() == extension) largest = std::max(largest, {file.file_size(), file.path()});
-    }
-    return largest.second;
-  }
-
-  fs::path find_manifest() const {
-    const std::string name = os::read_file(directory.get_store_path() / "CURRENT");
-    return directory.get_store_path() / name.substr(0, name.find('\n'));
-  }
-
-  void copy_open_store(const fs::path& source) const {
-    fs::remove_all(directory.get_store_path());
-    fs::create_directories(directory.get_store_path());
-    for (const fs::path& file : fs::directory_iterator(source)) {
-      std::error_code error;  // A background thread may delete an obsolete file.
-      fs::copy(file, directory.get_store_path(), error);
-    }
-  }
-
-  static void overwrite_bytes(const fs::path& file, std::streamoff offset) {
-    std::fstream(file).seekp(offset) << "damage";
-  }
-
-  test::TemporaryDirectory root;
-  DataDirectory directory{root.get_path() / "data", root.get_path() / "progress"};
-  std::deque<std::promise<void>> sync_promises;
-  std::optional<DiskDatabase> database;
-};
 
 TEST_F(DiskDatabaseTest, CacheOnlyReadMissesARowOfATableFile) {
   append_entries(1);
@@ -115,24 +46,6 @@ TEST_F(DiskDatabaseTest, TrustsOnlyAStoreThatItHasSynced) {
   EXPECT_EQ(open_database().check_store(), kCurrent);
 }
 
-// A replacement would fail while the file system that holds the progress file is full.
-TEST_F(DiskDatabaseTest, OverwritesTheProgressFileAfterARestart) {
-  append_entries(1);
-  fs::create_hard_link(root.get_path() / "progress", root.get_path() / "link");
-  append_entries(1);
-  EXPECT_TRUE(fs::equivalent(root.get_path() / "progress", root.get_path() / "link"));
-}
-
-TEST_F(DiskDatabaseTest, SuspectsADamagedProgressFileUntilTheNextSync) {
-  append_entries(1);
-  for (const size_t size_bytes : {0, 1000}) {
-    fs::resize_file(root.get_path() / "progress", size_bytes);
-    EXPECT_EQ(open_database().check_store(), kUnverified);
-    append_entries(1);
-    EXPECT_EQ(open_database().check_store(), kCurrent);
-  }
-}
-
 TEST_F(DiskDatabaseTest, ReportsAnExactCopy) {
   append_entries(10);
   fs::copy(directory.archive_store("original"), directory.get_store_path());
@@ -146,8 +59,8 @@ class ExportTest : public DiskDatabaseTest {
   void export_store(int64_t expiry_time_ms = INT64_MAX) {
     append_entries(10);
     source = directory;
-    directory = DataDirectory(root.get_path() / "moved", root.get_path() / "moved-progress");
-    fs::create_directory(directory.get_path());
+    directory = DataDirectory(root.get_path() / "moved/data", root.get_path() / "moved");
+    fs::create_directories(directory.get_path());
     source.export_store(directory.get_store_path(), expiry_time_ms);
   }
 
@@ -201,8 +114,7 @@ TEST_F(DiskDatabaseTest, SalvagedStoreIsNoCopy) {
 
 TEST_F(DiskDatabaseTest, ReportsARebootOnlyWithoutTheMemoryFile) {
   fs::create_directory(root.get_path() / "memory");
-  directory =
-      DataDirectory(directory.get_path(), root.get_path() / "progress", root.get_path() / "memory/sync_position-");
+  directory = DataDirectory(directory.get_path(), root.get_path(), root.get_path() / "memory/sync_position-");
   append_entries(1);
   EXPECT_EQ(open_database().check_store(), kCurrent);
   fs::remove_all(root.get_path() / "memory");
@@ -235,15 +147,12 @@ TEST_F(DiskDatabaseTest, ScrubMovesTheWriteAheadLogToTableFilesEachHour) {
   EXPECT_THAT(tables->list_table_files(), testing::Not(testing::IsEmpty()));
 }
 
-TEST_F(DiskDatabaseTest, SuspectsAWriteAheadLogThatLostSyncedRecords) {
-  append_entries(10);
-  const fs::path file = find_largest_file(".log");
-  fs::resize_file(file, fs::file_size(file) - 10);
-  EXPECT_EQ(open_database().check_store(), kBehind);
-  EXPECT_EQ(count_entries(), 9);
-}
+// The parameter is `has_generation`.
+class LostEpochTest : public DiskDatabaseTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Formats, LostEpochTest, testing::Bool());
 
-TEST_F(DiskDatabaseTest, SuspectsAStoreThatLostOnlyAnEpoch) {
+TEST_P(LostEpochTest, SuspectsAStoreThatLostOnlyAnEpoch) {
+  has_generation = GetParam();
   append_entries(1);
   {
     WriteBuffer buffer(open_database());
@@ -298,7 +207,7 @@ class TornLogTest : public DiskDatabaseTest, public testing::WithParamInterface<
 TEST_P(TornLogTest, LosesOnlyASuffixOfTheUnsyncedWritesAndIsNoDamage) {
   constexpr size_t kSectorBytes = 512;
   constexpr uint64_t kSyncedRowCount = 100;
-  const DataDirectory original(root.get_path() / "original", root.get_path() / "original-progress");
+  const DataDirectory original(root.get_path() / "original", root.get_path());
   BlockingDatabase writer(original.get_store_path());
   uint64_t row_count = 0;
   const auto write_rows = [&](uint64_t count) {
@@ -434,45 +343,15 @@ TEST_F(DiskDatabaseTest, OpensForReadingWhileNothingCanBeWritten) {
   append_entries(3);
   std::promise<void> failure;
   std::promise<void> writability;
-  rlimit original_limit{};
-  getrlimit(RLIMIT_FSIZE, &original_limit);
-  const rlimit zero_limit{0, original_limit.rlim_max};
-  std::signal(SIGXFSZ, SIG_IGN);
-  setrlimit(RLIMIT_FSIZE, &zero_limit);
-  database.emplace(directory,
-                   DiskDatabase::Handlers{.on_failure = [&](const std::exception_ptr&) { failure.set_value(); },
-                                          .on_writable = [&] { writability.set_value(); }});
-  setrlimit(RLIMIT_FSIZE, &original_limit);
+  run_without_space([&] {
+    database.emplace(directory,
+                     DiskDatabase::Handlers{.on_failure = [&](const std::exception_ptr&) { failure.set_value(); },
+                                            .on_writable = [&] { writability.set_value(); }});
+  });
   EXPECT_EQ(count_entries(), 3);
   EXPECT_EQ(failure.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
   EXPECT_EQ(writability.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
   EXPECT_EQ(open_database().check_store(), kCurrent);
-}
-
-// A store of release 0.4 has no epoch file, and the file system outside the store may have no space for one.
-TEST_F(DiskDatabaseTest, DefersTheCreationOfTheEpochFileButRequiresItsUpdates) {
-  append_entries(1);
-  fs::remove(root.get_path() / "epoch.bin");
-  DataDirectory upgraded(directory.get_path(), root.get_path() / "progress");
-  rlimit original_limit{};
-  getrlimit(RLIMIT_FSIZE, &original_limit);
-  std::signal(SIGXFSZ, SIG_IGN);
-  const auto throws_without_space = [&](EpochNumber epoch) {
-    const rlimit zero_limit{0, original_limit.rlim_max};
-    setrlimit(RLIMIT_FSIZE, &zero_limit);
-    bool has_thrown = false;
-    try {
-      upgraded.record_epoch(epoch);
-    } catch (const std::system_error&) {
-      has_thrown = true;
-    }
-    setrlimit(RLIMIT_FSIZE, &original_limit);
-    return has_thrown;
-  };
-  EXPECT_FALSE(throws_without_space(6));
-  upgraded.record_epoch(7);
-  EXPECT_EQ(upgraded.read_recorded_epoch(), 7);
-  EXPECT_TRUE(throws_without_space(8));
 }
 
 TEST_F(DiskDatabaseTest, RefusesAnotherFormatVersionWithoutTreatingItAsDamage) {
