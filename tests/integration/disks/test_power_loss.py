@@ -136,15 +136,13 @@ def test_damage_to_the_last_write_in_both_files_is_detected(create_cluster, moun
     assert status.suspect or status.epoch >= epoch
 
 
-def test_power_loss_between_the_syncs_of_two_disks_leaves_the_member_intact(create_cluster, mount_disk):
-    """The truncation stands for a last sync that only the journal's disk has completed."""
-    cluster = create_cluster(member_count=3, start=False)
-    member = cluster.members[1]
-    disks = [mount_disk(member.data_directory)]
-    cluster.start()
-    epoch = create_daemons(cluster, [0])["epoch"]
+def test_store_that_lacks_only_the_last_write_of_the_journal_is_intact(create_cluster):
+    """The truncation stands for a power loss during a sync that only the journal has completed."""
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    epoch = create_daemons(cluster, range(DAEMON_COUNT))["epoch"]
     wait_until(lambda: read_replica_status(member).epoch >= epoch, f"epoch {epoch}")
-    cut_power(cluster.members, disks)
+    cut_power(cluster.members, [])
     log_file = max(member.data_directory.glob("store/*.log"))
     os.truncate(log_file, len(log_file.read_bytes().rstrip(b"\0")) - 1)
     status = read_start_status(member)
