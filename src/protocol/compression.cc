@@ -10,7 +10,9 @@
 namespace clustermap {
 namespace {
 
-// Creating a context for each call would cost more than decompressing a few deltas.
+constexpr size_t kMaxReusedContextInputBytes = 16 << 10;
+
+// Creating a context for each call would cost more than processing a few deltas.
 struct Decompressor {
   Decompressor() {
     if (!context) throw std::bad_alloc();
@@ -19,12 +21,24 @@ struct Decompressor {
   std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
 
+struct Compressor {
+  Compressor() {
+    if (!context) throw std::bad_alloc();
+  }
+
+  std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context{ZSTD_createCCtx(), ZSTD_freeCCtx};
+};
+
 }  // namespace
 
 std::string compress_bytes(std::string_view bytes) {
   constexpr int kCompressionLevel = 1;
   std::string compressed(ZSTD_compressBound(bytes.size()), '\0');
-  compressed.resize(ZSTD_compress(compressed.data(), compressed.size(), bytes.data(), bytes.size(), kCompressionLevel));
+  // A context keeps memory in proportion to its largest input.
+  const auto compressor = bytes.size() <= kMaxReusedContextInputBytes ? os::get_thread_object<Compressor>()
+                                                                      : std::make_shared<Compressor>();
+  compressed.resize(ZSTD_compressCCtx(compressor->context.get(), compressed.data(), compressed.size(), bytes.data(),
+                                      bytes.size(), kCompressionLevel));
   return compressed;
 }
 

@@ -28,7 +28,23 @@ constexpr std::chrono::milliseconds kReleaseDelay{250};
 constexpr int kReleaseNiceness = 10;
 constexpr int kPrivateFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
+constexpr size_t kMaxRetainedMappingCount = 16;
+
 bool populates_in_background = false;
+
+// The zeroed mappings of destroyed segments.
+struct RetainedMemory {
+  struct Mapping {
+    char* address;
+    size_t capacity;
+    size_t accessible_size;
+    uint64_t id;
+  };
+
+  std::mutex mutex;
+  std::vector<Mapping> mappings;
+};
+RetainedMemory* retained_memory = nullptr;  // Null until enable_memory_reuse().
 
 uint64_t generate_id() {
   uint64_t id = 0;
@@ -44,8 +60,9 @@ size_t get_page_size() { return sysconf(_SC_PAGESIZE); }
 
 void Segment::Unmapper::operator()(char* address) const { munmap(address, byte_count); }
 
-Segment::Segment(size_t capacity)
-    : capacity_(round_up(capacity, kAccessBytes)), is_writable_(true), id_(generate_id()) {
+Segment::Segment(size_t capacity) : capacity_(round_up(capacity, kAccessBytes)), is_writable_(true), id_(0) {
+  if (try_reuse_memory()) return;
+  id_ = generate_id();
   reserve_address_space();
   extend_access(kPopulationBytes);
 }
@@ -81,6 +98,35 @@ Segment::Segment(const Segment& base, size_t private_capacity)
   extend_access(size_ + 1);
 }
 
+void Segment::enable_memory_reuse() {
+  retained_memory = new RetainedMemory;
+  retained_memory->mappings.reserve(kMaxRetainedMappingCount);
+}
+
+bool Segment::try_reuse_memory() {
+  if (retained_memory == nullptr) return false;
+  const std::lock_guard lock(retained_memory->mutex);
+  auto& mappings = retained_memory->mappings;
+  const auto mapping = std::ranges::find(mappings, capacity_, &RetainedMemory::Mapping::capacity);
+  if (mapping == mappings.end()) return false;
+  memory_ = Mapping(mapping->address, {capacity_});
+  accessible_size_ = mapping->accessible_size;
+  id_ = mapping->id;
+  *mapping = mappings.back();
+  mappings.pop_back();
+  return true;
+}
+
+// No other process knows the id of a segment without extents, so its successor may keep it.
+void Segment::retain_memory() {
+  const bool is_private = is_writable_ && extents_.empty() && foreign_starts_.empty();
+  if (retained_memory == nullptr || !is_private || size_ > kPopulationBytes) return;
+  std::memset(get_base(), 0, size_);
+  const std::lock_guard lock(retained_memory->mutex);
+  if (retained_memory->mappings.size() < kMaxRetainedMappingCount)
+    retained_memory->mappings.push_back({memory_.release(), capacity_, get_accessible_size(), id_});
+}
+
 void Segment::reserve_address_space() {
   memory_ = Mapping(map_memory(nullptr, capacity_, PROT_NONE, kPrivateFlags), {capacity_});
   madvise(get_base(), capacity_, MADV_DONTDUMP);
@@ -113,6 +159,7 @@ void Segment::extend_access(size_t byte_count) {
 // readers have moved on, so that it delays no epoch.
 Segment::~Segment() {
   if (population_thread_.joinable()) population_thread_.join();
+  retain_memory();
   if (!is_writable_ || extents_.empty() || size_ < kMinDeferredReleaseBytes) return;
   try {
     std::thread([memory = std::move(memory_), extents = std::move(extents_)]() mutable {

@@ -45,6 +45,9 @@ class Segment {
   // Makes threads allocate the pages of every fast-growing segment, up to 1.5 MiB ahead. It is for a process that one
   // appending thread limits, and that does not fork. Call it before the first segment exists.
   static void enable_background_population();
+  // Makes small private segments take over the memory of destroyed ones, without a system call or a page fault. It is
+  // for a process that creates thousands per second, and that does not fork.
+  static void enable_memory_reuse();
 
   char* get_base() const { return memory_.get(); }
   template <typename T>
@@ -105,6 +108,8 @@ class Segment {
   };
   using Mapping = std::unique_ptr<char, Unmapper>;
 
+  bool try_reuse_memory();
+  void retain_memory();
   void reserve_address_space();
   size_t round_up_to_step(size_t size, size_t step) const;
   void populate_bytes(size_t byte_count);

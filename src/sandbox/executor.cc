@@ -185,6 +185,7 @@ void run_executor(int descriptor, Invoker& invoker, WriteCheckRunner& check_runn
   close_range(STDERR_FILENO + 1, descriptor - 1, 0);
   close_range(descriptor + 1, ~0U, 0);
   install_fatal_signal_handler();
+  Segment::enable_memory_reuse();
   prepare_thread();
   Executor executor(descriptor, invoker, check_runner);
   confine_executor();
