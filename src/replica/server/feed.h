@@ -21,6 +21,8 @@ class Feed {
         position_(std::move(subscription)) {}
 
   SectionMask get_sections() const { return position_.sections(); }
+  // Such a consumer reads the system records in the shared store, and needs no update of them.
+  bool maps_store() const { return position_.maps_store(); }
   // Call right after the Node has published the seal that `event` describes.
   void add_update(EventPointer event);
   // Sends `event` after all states that are published now.

@@ -318,24 +318,28 @@ void RoleService::publish_status(pb::ReplicaStatus status) {
 void RoleService::publish_update(Stage stage, const pb::StateUpdate& update) {
   const auto make_event = [&](SectionMask sections) {
     auto event = std::make_shared<pb::EncodedUpdateEvent>();
+    auto& encoded = *event->mutable_update();
     if (update.has_delta()) {
-      event->mutable_update()->set_delta(
+      encoded.set_delta(
           (sections & kPublishedSections) == kPublishedSections
               ? update.delta().SerializeAsString()
               : filter_delta(update.delta(), node_.get_published_state(stage).digests, sections).SerializeAsString());
     }
-    if ((sections & to_mask(Section::kSystem)) != 0)
-      *event->mutable_update()->mutable_system_writes() = update.system_writes();
+    if ((sections & to_mask(Section::kSystem)) != 0) *encoded.mutable_system_writes() = update.system_writes();
     return event;
   };
   std::map<SectionMask, std::shared_ptr<pb::EncodedUpdateEvent>> events;
   for (auto& [id, role_connection] : role_connections_) {
     if (!role_connection.feed || role_connection.get_stage() != stage) continue;
+    Feed& feed = *role_connection.feed;
+    const bool has_system_change =
+        !update.system_writes().empty() && (feed.get_sections() & to_mask(Section::kSystem)) != 0;
+    if (!update.has_delta() && !has_system_change) continue;
     const SectionMask sections =
-        role_connection.feed->get_sections() & (update.system_writes().empty() ? kPublishedSections : kAllSections);
+        feed.get_sections() & (has_system_change && !feed.maps_store() ? kAllSections : kPublishedSections);
     auto& event = events[sections];
     if (!event) event = make_event(sections);
-    if (event->has_update()) role_connection.feed->add_update(event);
+    feed.add_update(event);
   }
   send_feed_events(/*skips_controller=*/node_.get_leader_id() != member_id_);
 }
