@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from harness import wait_until
+from harness import Cluster, wait_until
 from reference.clustermap_runs import expect_availability, run_simulator, start_cluster
 from reference.measurement import USAGE_MARGIN_S, Result, Run
 
@@ -69,12 +69,18 @@ def iterate_site_signals(lines: Iterable[str]) -> Iterator[int]:
             return
 
 
+def request_leadership(cluster: Cluster) -> bool:
+    if (leader := cluster.wait_for_leader()).id != 1:
+        leader.send_request("POST", "/v1/leader/transfer", {"member_id": 1})
+    return leader.id == 1
+
+
 def measure_target(run: Run, target: Target, variant: str, further_arguments: list[str]) -> Result:
     run = dataclasses.replace(run, uses_agents=True, subscriber_count=target.daemon_count + SAMPLE_CLIENT_COUNT)
     with start_cluster(run) as cluster:
         for path, body in target.list_setup_requests(variant):
             wait_until(lambda: cluster.wait_for_leader().send_request("POST", path, body).status == 200, path)
-        wait_until(lambda: cluster.wait_for_leader().id == 1, "the leadership of member 1")
+        wait_until(lambda: request_leadership(cluster), "the leadership of member 1")
 
         def fail_site_members(simulator: "subprocess.Popen[str]") -> None:
             assert simulator.stdout is not None
