@@ -27,6 +27,7 @@ TOPOLOGY_AND_POOLS = 3
 POOL_COUNT = 16
 VM_COUNT = 30
 RACK = "compute"
+RESTARTED_COUNT = 14  # A third of a rack. Each rack has its own relays, which send the snapshots.
 SENDER_COUNT = 4
 COMMANDS_PER_BATCH = 10
 COMMAND_PERCENTAGES = {"fence": 25, "override": 15, "reweight": 10, "new_override": 5, "quota": 3, "grant": 42}
@@ -257,22 +258,44 @@ def check_maps(cluster: Cluster, hosts: list[MeasuredHost]) -> None:
     assert all(records == maps[0] for records in maps), f"the hosts' records differ in epoch {epoch}"
 
 
+def add_stopped_host(cluster: Cluster, name: str) -> Host:
+    """Adds a host to RACK and grants its clients. Its agent has no cache."""
+    host = Host(cluster, name)
+    host.agent.stop()
+    shutil.rmtree(host.agent.cache_directory, ignore_errors=True)
+    host.agent.log_file.unlink()
+    cluster.apply_command({"type": "agent.add", "host": name, "public_key": host.agent.public_key, "rack": RACK})
+    grants = [make_grant(f"{name}-vm-{index}") | {"public_keys": [host.public_key]} for index in range(VM_COUNT)]
+    cluster.apply_command(make_batch(grants))
+    return host
+
+
+def measure_mass_start(hosts: list[Host], program: str) -> float:
+    """Returns the seconds until one client of each host is fresh, and stops the hosts."""
+
+    def start_host(host: Host) -> None:
+        host.agent.start(program)
+        host.start_reader(client_name=f"{host.agent.host}-vm-0", sections=TOPOLOGY_AND_POOLS).wait_until_attached()
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(len(hosts)) as executor:
+        list(executor.map(start_host, hosts))
+    elapsed_s = time.monotonic() - start_time
+    for host in hosts:
+        host.close()
+    return elapsed_s
+
+
 def measure_vm_hosts(cluster: Cluster, fleet: Fleet, programs: list[str], relay_count: int, duration_s: float) -> None:
     """Runs one host for each of `programs` side by side, below the `relay_count` relays of their rack."""
     with contextlib.ExitStack() as stack:
         hosts = [
-            MeasuredHost(stack.enter_context(Host(cluster, f"compute-{index}")), program)
+            MeasuredHost(stack.enter_context(add_stopped_host(cluster, f"compute-{index}")), program)
             for index, program in enumerate(programs)
         ]
-        for host in hosts:
-            agent = host.host.agent
-            agent.stop()
-            shutil.rmtree(agent.cache_directory, ignore_errors=True)
-            agent.log_file.unlink()
-            fields = {"host": agent.host, "public_key": agent.public_key, "rack": RACK}
-            cluster.apply_command({"type": "agent.add"} | fields)
-            for index in range(VM_COUNT):
-                host.host.grant_client(f"{agent.host}-vm-{index}")
+        other_hosts = [
+            stack.enter_context(add_stopped_host(cluster, f"restarted-{index}")) for index in range(RESTARTED_COUNT)
+        ]
         fill_map(cluster, fleet)
         for index in range(relay_count):
             relay = cluster.add_relay(f"{RACK}-{index}", rack=RACK)
@@ -287,6 +310,7 @@ def measure_vm_hosts(cluster: Cluster, fleet: Fleet, programs: list[str], relay_
             time.sleep(OFFLINE_DURATION_S)
             with ThreadPoolExecutor(len(hosts)) as executor:
                 list(executor.map(lambda host: host.measure_start("start_after_30_s"), hosts))
+            hosts[0].figures["mass_start_s"] = round(measure_mass_start(other_hosts, programs[0]), 2)
         check_maps(cluster, hosts)
         for host in hosts:
             print(json.dumps(host.figures), flush=True)

@@ -14,6 +14,14 @@ namespace {
 // An agent that knows nothing of its subscribers yet starts with the whole map if the access section is no larger.
 constexpr uint64_t kMaxUnfilteredAccessBytes = 4 << 20;
 
+Result<VerifiedEpochPtr> verify_range(const EpochState& base, const pb::RangeDelta& range, const Interest& interest) {
+  Result<Delta> delta = decode_range(base, range, interest);
+  if (!delta) return delta.error();
+  auto epoch = std::make_shared<VerifiedEpoch>(EpochState{}, *std::move(delta));
+  if (const Status status = derive_epoch(base, *epoch->delta, epoch->state); !status) return status.error();
+  return VerifiedEpochPtr(std::move(epoch));
+}
+
 }  // namespace
 
 void Subscriber::request_interest(InterestPtr interest, TimePoint now) {
@@ -71,6 +79,8 @@ void Subscriber::filter_held_map() {
 
 void Subscriber::send_interest(SubscriberLink& link) {
   if (link.get_interest_id() == get_interest_id(interest_)) return;
+  // What the relay has sent before it restarts from the held epoch may be installed too.
+  if (link.get_interest_id()) link.permit_repeated_epochs();
   link.set_interest_id(get_interest_id(interest_));
   pb::SubscriberRequest request;
   pb::SetInterest& message = *request.mutable_set_interest();
@@ -97,12 +107,15 @@ Status Subscriber::handle_range(SubscriberLink& link, const pb::RangeDelta& rang
   if (base.interest->get_id() == range.interest_id() ? base.epoch == range.epoch() : !range.has_all_client_records())
     return {};
 
-  Result<Delta> delta = decode_range(base, range, *interest_);
-  if (!delta) return delta.error();
-  const auto epoch = std::make_shared<VerifiedEpoch>(EpochState{}, *std::move(delta));
-  if (Status status = derive_epoch(base, *epoch->delta, epoch->state); !status) return status;
-  if (is_staged) return stage_epoch(std::make_shared<const VerifiedEpoch>(epoch->state), now);
-  return install_epochs(link, std::make_shared<const std::vector<VerifiedEpochPtr>>(1, epoch));
+  const Result<VerifiedEpochPtr> epoch = verify_range(base, range, *interest_);
+  if (!epoch && epoch.error().code == ErrorCode::kHashMismatch && base.epoch > range.base_epoch()) {
+    // The relay may have received these epochs as one merged delta, which omits a change that they have reverted.
+    return Error{ErrorCode::kEpochGap,
+                 fmt::format("a range from epoch {} does not apply to epoch {}", range.base_epoch(), base.epoch)};
+  }
+  if (!epoch) return epoch.error();
+  if (is_staged) return stage_epoch(std::make_shared<const VerifiedEpoch>((*epoch)->state), now);
+  return install_epochs(link, std::make_shared<const std::vector<VerifiedEpochPtr>>(1, *epoch));
 }
 
 // The deltas of the whole map apply only to its staged snapshot. Any others were sent before the interest changed.

@@ -189,6 +189,8 @@ void SubscriberProcess::perform_effect(const effect::ReportDisconnect& effect) {
   relay_name_.clear();
   const ErrorCode code = effect.error.code;
   world_.scheduler.record_event(get_name(code), "{}: {}", host_.get_name(), effect.error.message);
+  check_invariant(code != ErrorCode::kEpochGap || world_.service.was_restored(), "{} was disconnected: {}",
+                  host_.get_name(), effect.error.message);
   check_invariant(is_retryable(code) || code == ErrorCode::kBlocklisted ||
                       (code == ErrorCode::kHashMismatch && world_.service.was_restored()),
                   "{} was disconnected with {}: {}", host_.get_name(), get_name(code), effect.error.message);
