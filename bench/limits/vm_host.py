@@ -136,7 +136,7 @@ def generate_commands(fleet: Fleet, sender_index: int) -> Iterator[Any]:
 def run_load(cluster: Cluster, fleet: Fleet) -> Iterator[Any]:
     """Yields a shared counter of the applied commands."""
     context = multiprocessing.get_context("fork")
-    applied_count = context.Value("q", 0)
+    applied_count: Any = context.Value("q", 0)
 
     def send_batches(sender_index: int) -> None:
         random.seed(sender_index)
@@ -265,8 +265,8 @@ def add_stopped_host(cluster: Cluster, name: str) -> Host:
     shutil.rmtree(host.agent.cache_directory, ignore_errors=True)
     host.agent.log_file.unlink()
     cluster.apply_command({"type": "agent.add", "host": name, "public_key": host.agent.public_key, "rack": RACK})
-    grants = [make_grant(f"{name}-vm-{index}") | {"public_keys": [host.public_key]} for index in range(VM_COUNT)]
-    cluster.apply_command(make_batch(grants))
+    grant = {"type": "client.grant", "public_keys": [host.public_key], "pools": {}}
+    cluster.apply_command(make_batch([grant | {"name": f"{name}-vm-{index}"} for index in range(VM_COUNT)]))
     return host
 
 
@@ -309,7 +309,7 @@ def measure_vm_hosts(cluster: Cluster, fleet: Fleet, programs: list[str], relay_
                 host.stop_processes()
             time.sleep(OFFLINE_DURATION_S)
             with ThreadPoolExecutor(len(hosts)) as executor:
-                list(executor.map(lambda host: host.measure_start("start_after_30_s"), hosts))
+                list(executor.map(MeasuredHost.measure_start, hosts, itertools.repeat("start_after_30_s")))
             hosts[0].figures["mass_start_s"] = round(measure_mass_start(other_hosts, programs[0]), 2)
         check_maps(cluster, hosts)
         for host in hosts:

@@ -296,8 +296,7 @@ void Dispatcher::decide_applications() {
     const feed::TimePoint hello_time = entry->second.hello_time;
     Application& application = entry->second.application;
     application.reader.set_agent_addresses(source_addresses_);
-    if (environment_.is_connected() && awaits_records(epoch_->state, application.reader, host_)) {
-      if (requested_interest_id_ == get_interest_id(epoch_->state.interest)) schedule_interest_update();
+    if (try_await_records(application.reader)) {
       ++entry;
       continue;
     }
@@ -331,6 +330,12 @@ void Dispatcher::decide_applications() {
     reporter_.report_attached(id, subscriber.reader, subscriber.connected_at_ms);
     send_pending_events(id, subscriber);
   }
+}
+
+bool Dispatcher::try_await_records(const Reader& reader) {
+  if (!environment_.is_connected() || !awaits_records(epoch_->state, reader, host_)) return false;
+  if (requested_interest_id_ == get_interest_id(epoch_->state.interest)) schedule_interest_update();
+  return true;
 }
 
 bool Dispatcher::try_await_verdict(SubscriberId id, PendingAdmission& admission) {

@@ -104,6 +104,8 @@ class Dispatcher {
   void schedule_interest_update();
   void update_interest();
   void decide_applications();
+  // Returns true if the filtered map lacks records for `reader`, and a relay can supply them.
+  bool try_await_records(const Reader& reader);
   // Requests the verdict at the first call.
   bool try_await_verdict(SubscriberId id, PendingAdmission& admission);
   Result<SectionMask> decide_admission(const Application& application, bool is_confirmed) const;

@@ -36,7 +36,7 @@ Result<SectionMask> authorize_reader(const EpochState& state, const Reader& read
                  fmt::format("the agent has not fetched {} for {}", records, feed::describe_identity(reader.identity))};
   };
   if (lacks_client_records(state, reader.identity)) return make_error("the access records");
-  const Result<SectionMask> sections = authorize_reader(state.records, reader, host);
+  Result<SectionMask> sections = authorize_reader(state.records, reader, host);
   if (!sections || !state.interest) return sections;
   const SectionMask available_sections = *sections & kFilteredSections;
   if (available_sections == 0 || takes_whole_map(reader.identity, *sections & held_sections))

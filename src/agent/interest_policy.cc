@@ -33,6 +33,7 @@ InterestPtr InterestPolicy::choose_interest(const Needs& needs, const EpochState
   size_t byte_count = 0;
   for (const std::string& name : names) byte_count += name.size() + Interest::kNameOverheadBytes;
   std::vector<std::pair<feed::TimePoint, std::string_view>> clients;
+  clients.reserve(client_expiry_times_.size());
   for (const auto& [name, expiry_time] : client_expiry_times_) clients.emplace_back(expiry_time, name);
   std::ranges::sort(clients, std::greater());
   // The clients that have left longest ago are omitted first.

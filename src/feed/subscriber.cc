@@ -179,12 +179,17 @@ Status Subscriber::handle_event(SubscriberLink& link, pb::RelayEvent& event, std
     if (is_feeding) advance_confirmation(*event.mutable_confirmation());
     return link.handle_confirmation(event.confirmation(), get_held(), now);
   }
+  return handle_epoch_event(link, event, payload, now);
+}
+
+Status Subscriber::handle_epoch_event(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload,
+                                      TimePoint now) {
   if (event.has_range_delta()) return handle_range(link, event.range_delta(), now);
   if (is_filtered() && (event.has_delta() || event.has_compressed_deltas() || event.has_merged_delta()))
     return handle_unfiltered_deltas(link, event, payload, now);
   if (link.may_repeat_epochs() && (event.has_delta() || event.has_compressed_deltas()))
     return handle_repeatable_deltas(link, event, payload);
-  return is_feeding ? handle_feed_event(event, payload, now) : Status();
+  return &link == feeding_.get() ? handle_feed_event(event, payload, now) : Status();
 }
 
 Status Subscriber::handle_feed_event(pb::RelayEvent& event, std::string_view payload, TimePoint now) {

@@ -66,6 +66,8 @@ class Subscriber {
   // Events, in subscriber.cc.
   Error handle_disconnect(const SubscriberLink& link, pb::RelayEvent event, TimePoint now);
   Status handle_event(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload, TimePoint now);
+  // Takes the epochs of either link, and passes the other events of the feeding link on.
+  Status handle_epoch_event(SubscriberLink& link, pb::RelayEvent& event, std::string_view payload, TimePoint now);
   Status handle_feed_event(pb::RelayEvent& event, std::string_view payload, TimePoint now);
   Status handle_chunk(const pb::SnapshotChunk& chunk, std::string_view payload, TimePoint now);
   Status handle_merged_delta(pb::EpochDelta delta, TimePoint now);
