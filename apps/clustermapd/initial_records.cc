@@ -37,6 +37,7 @@ pb::WriteSet make_bootstrap_writes(const NodeConfig& config) {
   add_write(writes, kModuleCodeKey, sandbox::get_embedded_module().wasm);
   add_write(writes, kModuleHashKey, get_embedded_module_hash());
   add_generation_writes(writes, create_generation(net::get_unix_time_ms(), 0, net::generate_challenge()));
+  add_write(writes, kCreatedWithPlacementV2Key, "1");
   add_write(writes, map::make_token_key(config.admin_token_sha256), map::encode_record(token));
   for (const auto& [id, endpoint] : config.members) {
     add_write(writes, map::make_member_key(id), encode_member(id, endpoint, kInitialVersion));

@@ -99,9 +99,10 @@ void place_pgs(const std::vector<SampledPg>& pgs, const RecordReader& records, c
   for (const auto [pool_id, pg] : pgs) {
     const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_id));
     if (pool == nullptr) continue;
-    const map::TopologyView& topology = client::get_topology(indexes, map::to_view(pool->device_class()));
-    if (pool->erasure_k() > 0 && topology.get_daemon_count() * pool->size() * pool->size() > kMaxErasureCost) continue;
-    const size_t cost = (kBaseCost + topology.get_daemon_count()) * pool->size();
+    const map::TopologyViews topology = client::get_topology(indexes, map::to_view(pool->device_class()));
+    if (pool->erasure_k() > 0 && topology.hosts.get_daemon_count() * pool->size() * pool->size() > kMaxErasureCost)
+      continue;
+    const size_t cost = (kBaseCost + topology.hosts.get_daemon_count()) * pool->size();
     if (cost > budget || get_thread_cpu_time() >= cpu_deadline) return;
     budget -= cost;
     std::ignore = map::locate_pg(records, topology, *pool, pg);

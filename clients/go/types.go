@@ -632,9 +632,9 @@ func (command DaemonReleaseDisk) MarshalJSON() ([]byte, error) {
 	return encodeCommand("daemon.release_disk", fields(command))
 }
 
-// Delete a daemon, its attributes and every override that names it. Its disk gets a tombstone, and it leaves the
-// temporary acting sets. A host, rack or site without a daemon loses its flags and attributes. Needs the role
-// operator.
+// Delete a daemon and its attributes. Its disk gets a tombstone, and it leaves the temporary acting sets and the
+// overrides, which placement version 1 deletes whole. A host, rack or site without a daemon loses its flags and
+// attributes. Needs the role operator.
 type DaemonRemove struct {
 	// The daemon id.
 	ID        int64  `json:"id"`
@@ -820,6 +820,7 @@ type FailureDomain string
 const (
 	FailureDomainHost FailureDomain = "host"
 	FailureDomainRack FailureDomain = "rack"
+	FailureDomainSite FailureDomain = "site"
 )
 
 type Fault struct {
@@ -1835,7 +1836,7 @@ type MemberStatus struct {
 type Override struct {
 	Pool string `json:"pool"`
 	PG   int64  `json:"pg"`
-	// The primary is first.
+	// The primary is first. Placement selects a daemon for each -1.
 	Daemons []int64 `json:"daemons"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
@@ -1858,8 +1859,8 @@ func (command OverrideRemove) MarshalJSON() ([]byte, error) {
 	return encodeCommand("override.remove", fields(command))
 }
 
-// Assign a PG to explicit daemons. `daemons` lists `size` daemons of the pool's device class, each in another
-// failure domain. Needs the role operator.
+// Assign a PG to explicit daemons. `daemons` lists `size` daemons of the pool's device class that obey its rule.
+// In placement version 2, -1 leaves one of them to placement. Needs the role operator.
 type OverrideSet struct {
 	// The pool name.
 	Pool string `json:"pool"`
@@ -1944,6 +1945,12 @@ type Pool struct {
 	Full *bool `json:"full,omitempty"`
 	// During a split: the PGs from this number on are placed like their parent.
 	PlacementPGCount *int64 `json:"placement_pg_count,omitempty"`
+	// The only sites that it uses.
+	Sites []string `json:"sites,omitempty"`
+	// The most replicas or shards of a PG in one site.
+	CopiesPerSite *int64 `json:"copies_per_site,omitempty"`
+	// During a conversion: the PGs below this number are placed as before it.
+	PinnedPGCount *int64 `json:"pinned_pg_count,omitempty"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
 }
@@ -1970,8 +1977,14 @@ type PoolCreate struct {
 	DeviceClass *string `json:"device_class,omitempty"`
 	// The quota; 0, the default, means none.
 	QuotaBytes *int64 `json:"quota_bytes,omitempty"`
-	IfVersion  *int64 `json:"if_version,omitempty"`
-	Force      *bool  `json:"force,omitempty"`
+	// Use only daemons of these sites; empty, the default, means any.
+	Sites *[]string `json:"sites,omitempty"`
+	// The most replicas or shards of a PG in one site; 0, the default, means no limit.
+	CopiesPerSite *int64 `json:"copies_per_site,omitempty"`
+	// The version of the [placement function](placement.md#versions).
+	PlacementVersion *int64 `json:"placement_version,omitempty"`
+	IfVersion        *int64 `json:"if_version,omitempty"`
+	Force            *bool  `json:"force,omitempty"`
 }
 
 func (PoolCreate) isCommand() {}
@@ -1981,7 +1994,8 @@ func (command PoolCreate) MarshalJSON() ([]byte, error) {
 	return encodeCommand("pool.create", fields(command))
 }
 
-// Delete a pool, its overrides, its attributes and its grants. The clients remain. Needs the role admin.
+// Delete a pool, its overrides, its attributes and its grants. The clients remain. If there are thousands of
+// overrides or grants, the controller deletes the rest afterwards. Needs the role admin.
 type PoolDelete struct {
 	// The pool name.
 	Name string `json:"name"`
@@ -2007,8 +2021,8 @@ type PoolMovement struct {
 	CopyChanges  []CopyChange `json:"copy_changes"`
 }
 
-// Remove up to 5,000 of a pool's grants. `pool.delete` takes at most that many, so repeat this first for a pool
-// with more. Needs the role admin.
+// Remove up to 5,000 of a pool's grants. Repeat it to end all access to a pool before its deletion. Needs the
+// role admin.
 type PoolRevokeGrants struct {
 	// The pool name.
 	Name string `json:"name"`
@@ -2025,10 +2039,11 @@ func (command PoolRevokeGrants) MarshalJSON() ([]byte, error) {
 	return encodeCommand("pool.revoke_grants", fields(command))
 }
 
-// Change or rename a pool. A higher `pg_count` starts a [split](peering.md#splits). A new `size` deletes the
-// pool's overrides, and a new `failure_domain` or `device_class` those that violate it. A default `min_size`
-// follows `size`, and any other is capped at it. An erasure pool has the fixed size `k + m`. A rename keeps
-// grants and overrides. Needs the role operator.
+// Change or rename a pool. A higher `pg_count` starts a [split](peering.md#splits), and a higher
+// `placement_version` a [conversion](placement.md#versions). A new `size` deletes the pool's overrides, and a
+// new rule or `device_class` those that violate it. A default `min_size` follows `size`, and any other is capped
+// at it. An erasure pool has the fixed size `k + m`. A rename keeps grants and overrides. Needs the role
+// operator.
 type PoolUpdate struct {
 	// The pool name.
 	Name string `json:"name"`
@@ -2047,9 +2062,17 @@ type PoolUpdate struct {
 	// The new device class; empty for every class.
 	DeviceClass *string `json:"device_class,omitempty"`
 	// The new pool name.
-	NewName   *string `json:"new_name,omitempty"`
-	IfVersion *int64  `json:"if_version,omitempty"`
-	Force     *bool   `json:"force,omitempty"`
+	NewName *string `json:"new_name,omitempty"`
+	// Use only daemons of these sites; empty, the default, means any.
+	Sites *[]string `json:"sites,omitempty"`
+	// The most replicas or shards of a PG in one site; 0, the default, means no limit.
+	CopiesPerSite *int64 `json:"copies_per_site,omitempty"`
+	// The version of the [placement function](placement.md#versions).
+	PlacementVersion *int64 `json:"placement_version,omitempty"`
+	// Release the pinned PGs from this number on now.
+	PinnedPGCount *int64 `json:"pinned_pg_count,omitempty"`
+	IfVersion     *int64 `json:"if_version,omitempty"`
+	Force         *bool  `json:"force,omitempty"`
 }
 
 func (PoolUpdate) isCommand() {}
@@ -2127,7 +2150,8 @@ type Rack struct {
 }
 
 // Put a rack in a site. The rack needs a daemon, a relay or an agent, and keeps its site without them.
-// `/v1/racks` gives its `version`. Needs the role operator.
+// `/v1/racks` gives its `version`. Deletes each override that then breaks its pool's rule. Needs the role
+// operator.
 type RackMove struct {
 	// The rack name.
 	Rack string `json:"rack"`

@@ -53,7 +53,7 @@ struct PoolInfo {
   uint32_t min_size = 0;
   uint32_t erasure_k = 0;  // 0 in a replicated pool.
   uint32_t erasure_m = 0;
-  std::string failure_domain;  // "host" or "rack".
+  std::string failure_domain;  // "host", "rack" or "site".
   std::string device_class;    // Empty for every class.
   uint64_t quota_bytes = 0;    // 0 for no quota.
 };
@@ -127,7 +127,7 @@ class ClusterMap {
   std::optional<PoolInfo> find_pool(PoolId pool_id) const;
   std::optional<PoolInfo> find_pool(std::string_view pool_name) const;
   std::vector<PoolInfo> list_pools() const;
-  // `scope` is "cluster", "rack:NAME" or "host:NAME", and must match exactly.
+  // `scope` is "cluster", "site:NAME", "rack:NAME" or "host:NAME", and must match exactly.
   bool has_flag(std::string_view flag, std::string_view scope = "cluster") const;
   // `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID"; any other throws `invalid_argument`. The list is in
   // key order. These need the topology section, and for a pool also the pools section.

@@ -111,7 +111,7 @@ typedef struct clustermap_pool {
   uint32_t erasure_m;
   uint64_t quota_bytes; /* 0 for no quota. */
   char name[CLUSTERMAP_NAME_SIZE];
-  char failure_domain[CLUSTERMAP_NAME_SIZE]; /* "host" or "rack". */
+  char failure_domain[CLUSTERMAP_NAME_SIZE]; /* "host", "rack" or "site". */
   char device_class[CLUSTERMAP_NAME_SIZE];   /* Empty for every class. */
   bool is_full;                              /* By the status reports, it has reached its quota. */
 } clustermap_pool;
@@ -140,6 +140,13 @@ typedef struct clustermap_pg_mapping {
       acting[CLUSTERMAP_MAX_POOL_SIZE]; /* The daemons that serve the PG; CLUSTERMAP_NO_DAEMON for one that is down. */
   bool has_temporary_acting_set;
 } clustermap_pg_mapping;
+
+/* An empty name is unknown. */
+typedef struct clustermap_locality {
+  char host[CLUSTERMAP_NAME_SIZE];
+  char rack[CLUSTERMAP_NAME_SIZE];
+  char site[CLUSTERMAP_NAME_SIZE];
+} clustermap_locality;
 
 /* A client process, as a daemon has identified it on a connection. */
 typedef struct clustermap_credentials {
@@ -181,7 +188,7 @@ clustermap_error clustermap_list_daemon_ids(const clustermap_map* map, uint32_t*
 clustermap_error clustermap_list_tombstones(const clustermap_map* map, clustermap_tombstone* tombstones,
                                             size_t capacity, size_t* count);
 clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count);
-/* `scope` is "cluster", "rack:NAME" or "host:NAME". */
+/* `scope` is "cluster", "site:NAME", "rack:NAME" or "host:NAME". */
 clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set);
 /* `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID". The list is in key order, and sets `*count` also with
  * CLUSTERMAP_BUFFER_TOO_SMALL. */
@@ -199,6 +206,13 @@ clustermap_error clustermap_get_object_mapping(const clustermap_map* map, uint32
                                                size_t name_size, clustermap_pg_mapping* mapping);
 clustermap_error clustermap_get_pg_mapping(const clustermap_map* map, uint32_t pool_id, uint32_t pg,
                                            clustermap_pg_mapping* mapping);
+/* locality.h defines these three. `*daemon_id` is CLUSTERMAP_NO_DAEMON if no daemon of the acting set is up. */
+clustermap_error clustermap_find_daemon_locality(const clustermap_map* map, uint32_t daemon_id,
+                                                 clustermap_locality* locality);
+clustermap_error clustermap_find_host_locality(const clustermap_map* map, const char* host,
+                                               clustermap_locality* locality);
+clustermap_error clustermap_find_nearest_daemon(const clustermap_map* map, const clustermap_pg_mapping* mapping,
+                                                const clustermap_locality* origin, uint32_t* daemon_id);
 /* Only CLUSTERMAP_OK permits the access. A denial is CLUSTERMAP_UNAUTHENTICATED, _BLOCKLISTED or _FORBIDDEN. */
 clustermap_error clustermap_authorize_client(const clustermap_map* map, const clustermap_credentials* credentials,
                                              uint32_t pool_id, clustermap_access access);

@@ -138,7 +138,7 @@ class Balancer {
   std::optional<uint32_t> move_to(Entry target) {
     // The daemons of one host and device class can receive the same copies, and a search that fails visits them all.
     const PgTable::Daemon& daemon = table_.daemons[target.second];
-    const std::pair location(daemon.host_hash, map::to_view(daemon.record->device_class()));
+    const std::pair location(daemon.domains.host, map::to_view(daemon.record->device_class()));
     if (!can_receive(target.second) || blocked_locations_.contains(location)) return std::nullopt;
     for (const Entry source : std::views::reverse(order_)) {
       if (source.first - target.first <= kTolerance) break;

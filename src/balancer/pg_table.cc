@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "map/keys.h"
 #include "map/placement.h"
-#include "map/placement_score.h"
 #include "map/record_codec.h"
 
 namespace clustermap::balancer {
@@ -15,14 +15,42 @@ namespace {
 
 using DaemonIndexes = absl::flat_hash_map<uint32_t, uint32_t>;  // By id.
 
-bool is_eligible(const fb::Daemon& daemon, const fb::Pool& pool) {
-  const std::string_view device_class = map::to_view(pool.device_class());
-  return device_class.empty() || device_class == map::to_view(daemon.device_class());
+bool is_eligible(const PgTable::Daemon& daemon, const PgTable::Pool& pool) {
+  const std::string_view device_class = map::to_view(pool.record->device_class());
+  return (device_class.empty() || device_class == map::to_view(daemon.record->device_class())) &&
+         pool.rule.permits_site(daemon.domains.site);
+}
+
+// Shares `copy_count` by weight, except that no site gets more than the rule permits: the others take its excess.
+void add_targets(PgTable& table, PgTable::Pool& pool, double copy_count) {
+  std::map<uint64_t, double> site_weights;
+  double remaining_weight = 0;
+  for (const PgTable::Daemon& daemon : table.daemons) {
+    if (!is_eligible(daemon, pool)) continue;
+    site_weights[daemon.domains.site] += static_cast<double>(daemon.record->weight());
+    remaining_weight += static_cast<double>(daemon.record->weight());
+  }
+  if (remaining_weight == 0) return;
+  pool.copies_per_weight = copy_count / remaining_weight;
+  std::vector<std::pair<uint64_t, double>> sites(site_weights.begin(), site_weights.end());
+  std::ranges::sort(sites, std::greater(), [](const auto& site) { return std::pair(site.second, site.first); });
+  const double max_site_count = static_cast<double>(pool.rule.get_site_limit()) * pool.record->pg_count();
+  std::map<uint64_t, double> ratios;  // Copies per weight, by site.
+  for (const auto& [site, weight] : sites) {
+    ratios[site] = std::min(copy_count / remaining_weight, max_site_count / weight);
+    copy_count -= ratios[site] * weight;
+    remaining_weight -= weight;
+  }
+  for (PgTable::Daemon& daemon : table.daemons) {
+    if (is_eligible(daemon, pool))
+      daemon.target_count += ratios[daemon.domains.site] * static_cast<double>(daemon.record->weight());
+  }
 }
 
 void add_pg(PgTable& table, const DaemonIndexes& indexes, PgTable::Pg pg, const map::Placement& placement) {
   const fb::Pool& pool = *table.pools[pg.pool_index].record;
-  pg.is_movable = placement.temporary_acting.empty() && map::get_placement_pg_count(pool) == pool.pg_count();
+  pg.is_movable = placement.temporary_acting.empty() && map::get_placement_pg_count(pool) == pool.pg_count() &&
+                  pool.pinned_pg_count() == 0;
   for (const std::optional<DaemonId> id : placement.daemons) {
     const auto index = id ? indexes.find(*id) : indexes.end();
     if (index == indexes.end()) continue;
@@ -53,16 +81,7 @@ void add_pool(PgTable& table, const DaemonIndexes& indexes, const RecordReader& 
     }
     add_pg(table, indexes, std::move(pg), *placement);
   }
-  double total_weight = 0;
-  for (const PgTable::Daemon& daemon : table.daemons) {
-    if (is_eligible(*daemon.record, pool)) total_weight += static_cast<double>(daemon.record->weight());
-  }
-  if (total_weight == 0) return;
-  const double ratio = static_cast<double>(table.copy_count - previous_copy_count) / total_weight;
-  table.pools[pool_index].copies_per_weight = ratio;
-  for (PgTable::Daemon& daemon : table.daemons) {
-    if (is_eligible(*daemon.record, pool)) daemon.target_count += ratio * static_cast<double>(daemon.record->weight());
-  }
+  add_targets(table, table.pools[pool_index], static_cast<double>(table.copy_count - previous_copy_count));
 }
 
 }  // namespace
@@ -74,8 +93,7 @@ Result<PgTable> PgTable::build_table(const RecordReader& records) {
     const auto* daemon = map::decode_record<fb::Daemon>(value);
     if (daemon == nullptr || !daemon->is_in() || daemon->weight() == 0) return true;
     indexes[daemon->id()] = table.daemons.size();
-    table.daemons.push_back(
-        {daemon, map::hash_name(map::to_view(daemon->host())), map::hash_name(map::to_view(daemon->rack()))});
+    table.daemons.push_back({daemon, map::hash_domains(*daemon)});
     return true;
   });
   uint64_t pg_count = 0;
@@ -94,12 +112,13 @@ Result<PgTable> PgTable::build_table(const RecordReader& records) {
 }
 
 bool PgTable::can_move(const Pg& pg, uint32_t source, uint32_t target) const {
-  const fb::Pool& pool = *pools[pg.pool_index].record;
-  const auto domain = pool.failure_domain() == fb::FailureDomain::Rack ? &Daemon::rack_hash : &Daemon::host_hash;
-  return pg.is_movable && is_eligible(*daemons[target].record, pool) &&
-         std::ranges::none_of(pg.daemon_indexes, [&](uint32_t index) {
-           return index != source && daemons[index].*domain == daemons[target].*domain;
-         });
+  const Pool& pool = pools[pg.pool_index];
+  if (!pg.is_movable || !is_eligible(daemons[target], pool)) return false;
+  map::UsedDomains used_domains(pool.rule);
+  used_domains.try_add(daemons[target].domains);
+  return std::ranges::all_of(pg.daemon_indexes, [&](uint32_t index) {
+    return index == source || used_domains.try_add(daemons[index].domains);
+  });
 }
 
 void PgTable::move_copy(uint32_t pg_index, uint32_t source, uint32_t target) {

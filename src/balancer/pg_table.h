@@ -6,7 +6,7 @@
 #include "base/ids.h"
 #include "base/record_reader.h"
 #include "base/result.h"
-#include "map/records_generated.h"
+#include "map/placement_rule.h"
 
 namespace clustermap::balancer {
 
@@ -17,22 +17,23 @@ struct PgTable {
   // A daemon that is in with nonzero weight.
   struct Daemon {
     const fb::Daemon* record;
-    uint64_t host_hash;
-    uint64_t rack_hash;
+    map::DomainHashes domains;
     std::vector<uint32_t> pg_indexes{};
-    // Its share, by weight, of the copies of each pool that may use it.
+    // Its share, by weight, of the copies of each pool that may use it, within the pool's limit for a site.
     double target_count = 0;
 
     double get_deviation() const { return static_cast<double>(pg_indexes.size()) - target_count; }
   };
   struct Pool {
     const fb::Pool* record;
+    map::PlacementRule rule{*record};
     double copies_per_weight = 0;
   };
   struct Pg {
     uint32_t pool_index;
     uint32_t number;
-    // False while it has too few daemons, a failed one or a temporary acting set, and while its pool splits.
+    // False while it has too few daemons, a failed one or a temporary acting set, and while its pool splits
+    // or has pinned PGs.
     bool is_movable;
     std::vector<uint32_t> daemon_indexes;  // In the order of its placement.
     const fb::Override* override_record;   // Null if it has none.

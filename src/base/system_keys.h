@@ -9,5 +9,7 @@ namespace clustermap {
 inline constexpr std::string_view kTokenKeyPrefix = "s/token/";
 // The pool ids that one restore skipped: the key ends in the last, and the value is the first, as key numbers.
 inline constexpr std::string_view kLostPoolIdsKeyPrefix = "s/lost_pool_ids/";
+// Exists in a cluster that release 0.6 or a later one has created.
+inline constexpr std::string_view kCreatedWithPlacementV2Key = "s/created_with_placement_v2";
 
 }  // namespace clustermap

@@ -11,6 +11,7 @@
 #include "map/keys.h"
 #include "map/placement.h"
 #include "map/record_codec.h"
+#include "map/schema.h"
 #include "map/serving.h"
 #include "map/tombstones.h"
 
@@ -69,6 +70,11 @@ Tombstone convert_tombstone(const fb::Tombstone& record) {
   return {record.id(), map::get_retirement_epoch(record), map::are_all_disks_lost(record)};
 }
 
+std::string_view get_domain_type_name(fb::FailureDomain type) {
+  const auto index = static_cast<size_t>(type);
+  return index < map::kFailureDomainNames.size() ? map::kFailureDomainNames[index] : "unknown";
+}
+
 PoolInfo convert_pool(const fb::Pool& pool) {
   return {.id = pool.id(),
           .name = pool.name()->str(),
@@ -77,7 +83,7 @@ PoolInfo convert_pool(const fb::Pool& pool) {
           .min_size = pool.min_size(),
           .erasure_k = pool.erasure_k(),
           .erasure_m = pool.erasure_m(),
-          .failure_domain = pool.failure_domain() == fb::FailureDomain::Rack ? "rack" : "host",
+          .failure_domain = std::string(get_domain_type_name(pool.failure_domain())),
           .device_class = std::string(map::to_view(pool.device_class())),
           .quota_bytes = pool.quota_bytes()};
 }
@@ -89,7 +95,7 @@ const fb::Pool& require_pool(const ClusterMap::State& state, PoolId pool_id) {
 
 map::Placement compute_placement(const ClusterMap::State& state, const fb::Pool& pool, uint32_t pg) {
   const RecordSet& records = require_section(state, Section::kTopology);
-  const map::TopologyView& topology = client::get_topology(records, map::to_view(pool.device_class()));
+  const map::TopologyViews topology = client::get_topology(records, map::to_view(pool.device_class()));
   return client::get_value_or_throw(map::locate_pg(records, topology, pool, pg));
 }
 

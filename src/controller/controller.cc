@@ -11,9 +11,9 @@
 #include "controller/blocklist_expiry.h"
 #include "controller/liveness_tracker.h"
 #include "controller/peering_tracker.h"
+#include "controller/pool_stepper.h"
 #include "controller/relay_clocks.h"
 #include "controller/source_tracker.h"
-#include "controller/split_stepper.h"
 #include "controller/status_monitor.h"
 #include "protocol/quarantine.h"
 #include "replica_client/replica_client.h"
@@ -189,7 +189,7 @@ class Controller {
     status_.scan_reports(now);
     submit_due_commands(fullness_changes_, status_.list_fullness_changes());
     const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);
-    submit_due_commands(split_steps_, splits_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
+    submit_due_commands(pool_steps_, pool_stepper_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
     send_warnings(now);
   }
 
@@ -204,7 +204,7 @@ class Controller {
     pb::GatewayMessage payload;
     pb::ControllerWarnings& message = *payload.mutable_controller_warnings();
     for (const auto& warnings : {tracker_.list_warnings(now), status_.list_warnings(), peering_.list_warnings(now),
-                                 splits_.list_warnings(now)}) {
+                                 pool_stepper_.list_warnings(now)}) {
       message.mutable_warnings()->Add(warnings.begin(), warnings.end());
     }
     if (const auto epoch = status_.get_oldest_needed_epoch()) message.set_oldest_needed_epoch(*epoch);
@@ -273,9 +273,9 @@ class Controller {
   SourceTracker sources_;
   StatusMonitor status_;
   PeeringTracker peering_{records_, status_.get_table()};
-  SplitStepper splits_;
+  PoolStepper pool_stepper_;
   BlocklistExpiry blocklist_expiry_;
-  Pipeline failures_, boots_, witness_changes_, mark_outs_, expiries_, fullness_changes_, split_steps_;
+  Pipeline failures_, boots_, witness_changes_, mark_outs_, expiries_, fullness_changes_, pool_steps_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();
   net::Clock::duration service_time_{};

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "map/block_selector.h"
 #include "map/keys.h"
 #include "map/placement_ranking.h"
 #include "map/placement_score.h"
@@ -17,12 +18,12 @@ std::optional<DaemonId> find_first_daemon(const DaemonList& daemons) {
   return first == daemons.end() ? std::nullopt : *first;
 }
 
-// Selects the daemons of one PG, each in another failure domain.
+// Selects the daemons of one PG by version 1, each in another failure domain.
 class Selector {
  public:
   Selector(const TopologyView& topology, const fb::Pool& pool, uint32_t pg)
       : ranking_(topology),
-        domain_type_(pool.failure_domain()),
+        domain_type_(get_version_1_domain(pool)),
         is_erasure_(pool.erasure_k() > 0),
         size_(pool.size()),
         pg_seed_(compute_pg_seed(pool.id(), get_placement_pg(pool, pg))),
@@ -134,11 +135,12 @@ Error make_pool_error(ErrorCode code, const fb::Pool& pool, const std::string& p
 }
 
 Status check_arguments(const TopologyView& topology, const fb::Pool& pool, uint32_t pg) {
-  if (pool.placement_version() != kPlacementVersion) {
+  if (pool.placement_version() == 0 || pool.placement_version() > kLatestPlacementVersion) {
     return make_pool_error(ErrorCode::kUnsupportedVersion, pool,
                            "the unsupported placement_version " + std::to_string(pool.placement_version()));
   }
-  if (pool.size() == 0 || pool.size() > kMaxPlacementSize || pool.failure_domain() > fb::FailureDomain::MAX) {
+  if (pool.size() == 0 || pool.size() > kMaxPlacementSize || pool.failure_domain() > fb::FailureDomain::MAX ||
+      get_version_1_domain(pool) > fb::FailureDomain::Rack) {
     return make_pool_error(ErrorCode::kMalformedRecord, pool, "an invalid size or failure_domain");
   }
   if (to_view(pool.device_class()) != topology.get_device_class()) {
@@ -153,22 +155,24 @@ Status check_arguments(const TopologyView& topology, const fb::Pool& pool, uint3
   return {};
 }
 
-Status pin_override(Selector& selector, const RecordReader& records, const fb::Pool& pool, uint32_t pg) {
-  auto value = records.find_record(make_override_key(pool.id(), pg));
-  while (!value && pg >= get_placement_pg_count(pool)) {
-    pg = compute_ancestor_pg(pg, pg);
-    value = records.find_record(make_override_key(pool.id(), pg));
+// `records` may be null if `override_ids` is empty.
+Placement compute_placement(const RecordReader* records, TopologyViews topology, const fb::Pool& pool, uint32_t pg,
+                            std::span<const uint32_t> override_ids) {
+  if (uses_version_1(pool, pg)) {
+    Selector selector(topology.hosts, pool, pg);
+    for (size_t index = 0; index < override_ids.size(); ++index) {
+      const auto* daemon = find_decoded<fb::Daemon>(*records, make_daemon_key(override_ids[index]));
+      if (daemon != nullptr && daemon->is_in() && daemon->weight() > 0) selector.pin_daemon(index, *daemon);
+    }
+    return std::move(selector).select_remaining();
   }
-  if (!value) return {};
-  const auto* record = decode_record<fb::Override>(*value);
-  if (record == nullptr) {
-    return make_pool_error(ErrorCode::kMalformedRecord, pool, "a malformed override for pg " + std::to_string(pg));
-  }
-  for (uint32_t index = 0; index < std::min(record->daemons()->size(), pool.size()); ++index) {
-    const auto* daemon = find_decoded<fb::Daemon>(records, make_daemon_key(record->daemons()->Get(index)));
-    if (daemon != nullptr && daemon->is_in() && daemon->weight() > 0) selector.pin_daemon(index, *daemon);
-  }
-  return {};
+  Placement placement{pg, DaemonList(pool.size()), DaemonList(pool.size()), std::nullopt};
+  BlockSelector selector(topology.blocks, pool, compute_pg_seed(pool.id(), get_placement_pg(pool, pg)),
+                         placement.daemons, placement.up);
+  for (size_t index = 0; index < override_ids.size(); ++index) selector.pin_daemon(index, override_ids[index]);
+  selector.select_remaining();
+  placement.primary = find_first_daemon(placement.up);
+  return placement;
 }
 
 Status add_temporary_acting_set(Placement& placement, const RecordReader& records, const fb::Pool& pool) {
@@ -210,17 +214,30 @@ uint32_t get_placement_pg_count(const fb::Pool& pool) {
   return pool.placement_pg_count() == 0 ? pool.pg_count() : pool.placement_pg_count();
 }
 
-Result<DaemonList> select_daemons(const TopologyView& topology, const fb::Pool& pool, uint32_t pg) {
-  if (const Status status = check_arguments(topology, pool, pg); !status) return status.error();
-  return Selector(topology, pool, pg).select_remaining().daemons;
+Result<std::span<const uint32_t>> find_override_ids(const RecordReader& records, const fb::Pool& pool, uint32_t pg) {
+  auto value = records.find_record(make_override_key(pool.id(), pg));
+  while (!value && pg >= get_placement_pg_count(pool)) {
+    pg = compute_ancestor_pg(pg, pg);
+    value = records.find_record(make_override_key(pool.id(), pg));
+  }
+  if (!value) return std::span<const uint32_t>();
+  const auto* record = decode_record<fb::Override>(*value);
+  if (record == nullptr) {
+    return make_pool_error(ErrorCode::kMalformedRecord, pool, "a malformed override for pg " + std::to_string(pg));
+  }
+  return std::span(record->daemons()->data(), std::min(record->daemons()->size(), pool.size()));
 }
 
-Result<Placement> locate_pg(const RecordReader& records, const TopologyView& topology, const fb::Pool& pool,
-                            uint32_t pg) {
-  if (const Status status = check_arguments(topology, pool, pg); !status) return status.error();
-  Selector selector(topology, pool, pg);
-  if (const Status status = pin_override(selector, records, pool, pg); !status) return status.error();
-  Placement placement = std::move(selector).select_remaining();
+Result<DaemonList> select_daemons(TopologyViews topology, const fb::Pool& pool, uint32_t pg) {
+  if (const Status status = check_arguments(topology.hosts, pool, pg); !status) return status.error();
+  return compute_placement(nullptr, topology, pool, pg, {}).daemons;
+}
+
+Result<Placement> locate_pg(const RecordReader& records, TopologyViews topology, const fb::Pool& pool, uint32_t pg) {
+  if (const Status status = check_arguments(topology.hosts, pool, pg); !status) return status.error();
+  const auto override_ids = find_override_ids(records, pool, pg);
+  if (!override_ids) return override_ids.error();
+  Placement placement = compute_placement(&records, topology, pool, pg, *override_ids);
   if (const Status status = add_temporary_acting_set(placement, records, pool); !status) return status.error();
   return placement;
 }

@@ -8,13 +8,11 @@
 #include "map/acting_sets.h"
 #include "map/placement_topology.h"
 
-// Object -> placement group (PG) -> daemons, as a pure integer function of the map. docs/placement.md specifies it.
+// Object -> placement group (PG) -> daemons, as a pure function of the map. docs/placement.md specifies it.
 // A change of any result requires a new placement version.
 namespace clustermap::map {
 
-inline constexpr uint32_t kPlacementVersion = 1;
-// Bounds the cost of one placement.
-inline constexpr uint32_t kMaxPlacementSize = 64;
+inline constexpr uint32_t kLatestPlacementVersion = 2;
 
 // With too few failure domains, a replicated pool's lists are shorter than the pool's size. An erasure pool's lists
 // always have one element per shard.
@@ -42,14 +40,33 @@ inline uint32_t get_placement_pg(const fb::Pool& pool, uint32_t pg) {
   return compute_ancestor_pg(pg, get_placement_pg_count(pool));
 }
 
+// Whether a conversion has left `pg` on version 1.
+inline bool is_pg_pinned(const fb::Pool& pool, uint32_t pg) {
+  return pool.pinned_pg_count() != 0 && get_placement_pg(pool, pg) < pool.pinned_pg_count();
+}
+inline bool uses_version_1(const fb::Pool& pool, uint32_t pg) {
+  return pool.placement_version() == 1 || is_pg_pinned(pool, pg);
+}
+// The failure domain of the pool's PGs that use version 1.
+inline fb::FailureDomain get_version_1_domain(const fb::Pool& pool) {
+  return pool.placement_version() == 1 ? pool.failure_domain() : pool.pinned_failure_domain();
+}
+// The rule that `pg` obeys, which is the pool's unless the PG is pinned.
+inline PlacementRule make_pg_rule(const fb::Pool& pool, uint32_t pg) {
+  return uses_version_1(pool, pg) ? PlacementRule(pool.size(), get_version_1_domain(pool)) : PlacementRule(pool);
+}
+
+// Returns up to the pool's size of the daemons of the override that applies to `pg`, or none. Error:
+// `malformed_record`.
+Result<std::span<const uint32_t>> find_override_ids(const RecordReader& records, const fb::Pool& pool, uint32_t pg);
+
 // Returns the daemons of `pg` without an override. `topology` must be that of the pool's device class.
 // Errors: `unsupported_version`, `malformed_record`, `invalid_argument`.
-Result<DaemonList> select_daemons(const TopologyView& topology, const fb::Pool& pool, uint32_t pg);
+Result<DaemonList> select_daemons(TopologyViews topology, const fb::Pool& pool, uint32_t pg);
 
 // As select_daemons, with the override, the temporary acting set and the daemons' states in `records`. A daemon of an
-// override that is out or has weight 0 is replaced by a selected one. A PG that is placed like its parent also has its
-// parent's override, unless it has one itself.
-Result<Placement> locate_pg(const RecordReader& records, const TopologyView& topology, const fb::Pool& pool,
-                            uint32_t pg);
+// override that is out or has weight 0 is replaced by a selected one, and in version 2 so is one that breaks the rule.
+// A PG that is placed like its parent also has its parent's override, unless it has one itself.
+Result<Placement> locate_pg(const RecordReader& records, TopologyViews topology, const fb::Pool& pool, uint32_t pg);
 
 }  // namespace clustermap::map

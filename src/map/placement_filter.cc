@@ -17,9 +17,41 @@ bool contains_equal_host(const TopologyView& topology, const Topology::Host& hos
          std::ranges::equal(other->daemons, host.daemons);
 }
 
+// Adds the daemons of `block` that differ in `other` to `subsets`, and returns the mask of the others.
+uint64_t add_changed_daemons(std::vector<BlockSubset>& subsets, const BlockTopologyView::Block& block,
+                             const BlockTopologyView& other) {
+  const BlockTopologyView::Block* other_block = other.find_block(block.number);
+  uint64_t id_mask = block.id_mask;
+  if (other_block != nullptr && other_block->daemons.data() == block.daemons.data()) return id_mask;
+  for (const BlockTopologyView::Daemon& daemon : block.daemons) {
+    const uint32_t offset = daemon.id % BlockTopologyView::kBlockSize;
+    if (other_block != nullptr && (other_block->id_mask >> offset & 1) != 0 &&
+        other_block->get_daemon(offset) == daemon)
+      continue;
+    add_subset_daemon(subsets, daemon);
+    id_mask &= ~(uint64_t{1} << offset);
+  }
+  return id_mask;
+}
+
 }  // namespace
 
-PlacementFilter::PlacementFilter(const TopologyView& previous, const TopologyView& current) {
+PlacementFilter::PlacementFilter(TopologyViews previous, TopologyViews current)
+    : total_weight_(current.blocks.get_total_weight()) {
+  compare_hosts(previous.hosts, current.hosts);
+  compare_blocks(previous.blocks, current.blocks);
+}
+
+void PlacementFilter::compare_blocks(const BlockTopologyView& previous, const BlockTopologyView& current) {
+  previous.visit_blocks([&](const auto& block) { add_changed_daemons(changed_daemons_, block, current); });
+  current.visit_blocks([&](const auto& block) {
+    if (const uint64_t id_mask = add_changed_daemons(changed_daemons_, block, previous))
+      unchanged_daemons_.push_back({&block, id_mask});
+  });
+  shuffle_witnesses(unchanged_daemons_);
+}
+
+void PlacementFilter::compare_hosts(const TopologyView& previous, const TopologyView& current) {
   previous.visit_hosts([&](const Topology::Host& host) {
     if (!contains_equal_host(current, host)) changed_hosts_.push_back(host.item);
   });
@@ -36,11 +68,22 @@ bool PlacementFilter::may_move_pg(const fb::Pool& pool, uint32_t pg) const {
   const uint32_t pool_size = pool.size();
   if (pool_size == 0 || pool_size > kMaxPlacementSize) return true;
   const uint64_t seed = compute_pg_seed(pool.id(), get_placement_pg(pool, pg));
-  if (pool.erasure_k() == 0) return may_select_changed_host(seed, pool_size, pool.failure_domain());
+  if (!uses_version_1(pool, pg)) return may_select_changed_daemon(seed, pool);
+  const fb::FailureDomain domain_type = get_version_1_domain(pool);
+  if (pool.erasure_k() == 0) return may_select_changed_host(seed, pool_size, domain_type);
   for (uint32_t shard = 0; shard < pool_size; ++shard) {
-    if (may_select_changed_host(derive_hash(seed, shard), pool_size, pool.failure_domain())) return true;
+    if (may_select_changed_host(derive_hash(seed, shard), pool_size, domain_type)) return true;
   }
   return false;
+}
+
+bool PlacementFilter::may_select_changed_daemon(uint64_t seed, const fb::Pool& pool) const {
+  if (changed_daemons_.empty()) return false;
+  // The proof for every shard of an erasure pool would cost more than the placement.
+  if (pool.erasure_k() > 0) return true;
+  std::array score_limit{estimate_proof_limit(pool, total_weight_)};
+  lower_score_limits(score_limit, changed_daemons_, seed);
+  return !can_fill_shards(score_limit, unchanged_daemons_, PlacementRule(pool), seed);
 }
 
 bool PlacementFilter::may_select_changed_host(uint64_t seed, uint32_t pool_size, fb::FailureDomain domain_type) const {

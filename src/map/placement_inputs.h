@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "map/keys.h"
+#include "map/placement_rule.h"
 #include "map/record_codec.h"
 
 namespace clustermap::map {
@@ -17,15 +18,16 @@ inline bool is_placement_key(std::string_view key) {
 inline bool has_same_position(const fb::Daemon* left, const fb::Daemon* right) {
   const auto get_position = [](const fb::Daemon& daemon) {
     return std::tuple(daemon.weight(), daemon.is_in(), to_view(daemon.host()), to_view(daemon.rack()),
-                      to_view(daemon.device_class()));
+                      to_view(daemon.site()), to_view(daemon.device_class()));
   };
   return left != nullptr && right != nullptr && get_position(*left) == get_position(*right);
 }
 
 inline bool has_same_rule(const fb::Pool* left, const fb::Pool* right) {
   const auto get_rule = [](const fb::Pool& pool) {
-    return std::tuple(pool.pg_count(), pool.placement_pg_count(), pool.size(), pool.erasure_k(), pool.failure_domain(),
-                      to_view(pool.device_class()), pool.placement_version());
+    return std::tuple(pool.pg_count(), pool.placement_pg_count(), PlacementRule(pool), pool.erasure_k(),
+                      to_view(pool.device_class()), pool.placement_version(), pool.pinned_pg_count(),
+                      pool.pinned_failure_domain());
   };
   return left != nullptr && right != nullptr && get_rule(*left) == get_rule(*right);
 }

@@ -1,28 +1,13 @@
 #include "map/placement_topology.h"
 
 #include <algorithm>
-#include <atomic>
 
+#include "map/copy_on_write.h"
 #include "map/keys.h"
 #include "map/placement_score.h"
 #include "map/record_codec.h"
 
 namespace clustermap::map {
-namespace {
-
-// About 1 EiB. Larger weights are clamped, so a host's sum cannot overflow.
-constexpr uint64_t kMaxDaemonWeight = uint64_t{1} << 40;
-
-// Copy-on-write: returns an object that no other topology shares.
-template <typename T>
-T& make_exclusive(std::shared_ptr<T>& pointer) {
-  if (pointer.use_count() != 1) pointer = pointer ? std::make_shared<T>(*pointer) : std::make_shared<T>();
-  // Orders the caller's writes after the reads of a thread that has just released its copy.
-  std::atomic_thread_fence(std::memory_order_acquire);
-  return *pointer;
-}
-
-}  // namespace
 
 std::optional<TopologyView::Entry> TopologyView::make_entry(const fb::Daemon* daemon) {
   if (daemon == nullptr || daemon->weight() == 0) return std::nullopt;
@@ -55,8 +40,15 @@ Topology::Topology(const RecordReader& records, std::string_view device_class) :
 }
 
 void Topology::update_daemon(const fb::Daemon* previous, const fb::Daemon* current) {
-  const auto previous_entry = select_entry(previous);
-  const auto current_entry = select_entry(current);
+  if (!has_device_class(previous)) previous = nullptr;
+  if (!has_device_class(current)) current = nullptr;
+  if (const auto daemon = BlockTopology::make_daemon(current)) {
+    blocks_.put_daemon(*daemon);
+  } else if (previous != nullptr && previous->is_in()) {
+    blocks_.remove_daemon(previous->id());
+  }
+  const auto previous_entry = make_entry(previous);
+  const auto current_entry = make_entry(current);
   if (previous_entry == current_entry) return;
   if (previous_entry) update_host(*previous_entry, /*is_insertion=*/false);
   if (current_entry) update_host(*current_entry, /*is_insertion=*/true);
@@ -71,10 +63,8 @@ size_t TopologyView::count_domains(fb::FailureDomain type) const {
   return std::unique(domains.begin(), domains.end()) - domains.begin();
 }
 
-std::optional<Topology::Entry> Topology::select_entry(const fb::Daemon* daemon) const {
-  if (daemon == nullptr) return std::nullopt;
-  if (!get_device_class().empty() && to_view(daemon->device_class()) != get_device_class()) return std::nullopt;
-  return make_entry(daemon);
+bool Topology::has_device_class(const fb::Daemon* daemon) const {
+  return daemon != nullptr && (get_device_class().empty() || to_view(daemon->device_class()) == get_device_class());
 }
 
 void Topology::update_host(const Entry& entry, bool is_insertion) {

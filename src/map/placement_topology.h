@@ -9,11 +9,12 @@
 #include "base/ids.h"
 #include "base/record_reader.h"
 #include "base/relative_span.h"
-#include "map/records_generated.h"
+#include "map/block_topology.h"
 
 namespace clustermap::map {
 
-// The daemons of one device class with nonzero weight, grouped by host. An empty device class selects every daemon.
+// What placement version 1 reads: the daemons of one device class with nonzero weight, grouped by host. An empty device
+// class selects every daemon.
 // A view owns no memory and holds no address, so it can be part of the shared store, whose layout includes it.
 class TopologyView {
  public:
@@ -111,7 +112,14 @@ class TopologyView {
   uint64_t inverse_weight_bound_ = UINT64_MAX;
 };
 
-// Owns what its view refers to, and is never split. Placement does not depend on the order of updates. A copy takes
+// The daemons of one device class, for both placement versions. `blocks` may be empty if no pool of version 2 has that
+// class.
+struct TopologyViews {
+  const TopologyView& hosts;
+  const BlockTopologyView& blocks;
+};
+
+// Owns what its views refer to, and is never split. Placement does not depend on the order of updates. A copy takes
 // constant time and is unaffected by later updates.
 class Topology : public TopologyView {
  public:
@@ -123,6 +131,7 @@ class Topology : public TopologyView {
   void add_daemon(const fb::Daemon& daemon) { update_daemon(nullptr, &daemon); }
   // `previous` is the record that was last added for this daemon. Null means that there is no record.
   void update_daemon(const fb::Daemon* previous, const fb::Daemon* current);
+  operator TopologyViews() const { return {*this, blocks_}; }
 
  private:
   struct BucketStorage {
@@ -130,11 +139,12 @@ class Topology : public TopologyView {
     std::vector<std::shared_ptr<std::vector<Daemon>>> daemons;  // Of the host with the same index.
   };
 
-  std::optional<Entry> select_entry(const fb::Daemon* daemon) const;
+  bool has_device_class(const fb::Daemon* daemon) const;
   void update_host(const Entry& entry, bool is_insertion);
 
   std::shared_ptr<const std::string> device_class_storage_;
   std::array<std::shared_ptr<BucketStorage>, kGroupCount> bucket_storage_;
+  BlockTopology blocks_;
 };
 
 }  // namespace clustermap::map

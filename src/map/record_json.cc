@@ -11,6 +11,7 @@
 #include "map/alive_epochs.h"
 #include "map/attributes.h"
 #include "map/keys.h"
+#include "map/pool_cleanup.h"
 #include "map/racks.h"
 #include "map/record_codec.h"
 #include "map/token_hash.h"
@@ -230,6 +231,12 @@ constexpr ItemField<fb::Pool> kPoolFields[] = {
     {{"placement_pg_count", kInteger32, "During a split: the PGs from this number on are placed like their parent",
       kOptional},
      write_member<&fb::Pool::placement_pg_count>},
+    {{"sites", kList<kString>, "The only sites that it uses", kOptional}, write_member<&fb::Pool::sites>},
+    {{"copies_per_site", kInteger32, "The most replicas or shards of a PG in one site", kOptional},
+     write_member<&fb::Pool::copies_per_site>},
+    {{"pinned_pg_count", kInteger32, "During a conversion: the PGs below this number are placed as before it",
+      kOptional},
+     write_member<&fb::Pool::pinned_pg_count>},
 };
 
 template <typename Table>
@@ -237,10 +244,19 @@ void write_pool_name(FieldWriter& writer, const Table& record) {
   writer.write_value(get_pool_name(writer.get_records(), record.pool_id()));
 }
 
+constexpr ValueType kShardDaemon{.kind = ValueType::Kind::kInteger};
+
+constexpr ItemField<fb::PoolCleanup> kPoolCleanupFields[] = {{{"pool", kString}, write_pool_name}};
+
+void write_override_daemons(FieldWriter& writer, const fb::Override& entry) {
+  writer.write_list(entry.daemons(), [](uint32_t id) { return id == kNoDaemon ? -1 : int64_t{id}; });
+}
+
 constexpr ItemField<fb::Override> kOverrideFields[] = {
     {{"pool", kString}, write_pool_name},
     {{"pg", kInteger32}, write_member<&fb::Override::pg>},
-    {{"daemons", kList<kInteger32>, "The primary is first"}, write_member<&fb::Override::daemons>},
+    {{"daemons", kList<kShardDaemon>, "The primary is first. Placement selects a daemon for each -1"},
+     write_override_daemons},
 };
 
 void write_acting_sets(FieldWriter& field_writer, const fb::ActingGroup& group) {
@@ -254,7 +270,6 @@ void write_acting_sets(FieldWriter& field_writer, const fb::ActingGroup& group) 
   writer.end_object();
 }
 
-constexpr ValueType kShardDaemon{.kind = ValueType::Kind::kInteger};
 constexpr ValueType kDaemonsByPg{.kind = ValueType::Kind::kDictionary, .element = &kList<kShardDaemon>};
 
 constexpr ItemField<fb::ActingGroup> kActingGroupFields[] = {
@@ -404,6 +419,7 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::LocationFence, kLocationFenceFields>(kLocationFencePrefix, "location_fence", "LocationFence"),
     make_item_type<fb::Override, kOverrideFields>(kOverridePrefix, "override", "Override"),
     make_item_type<fb::Pool, kPoolFields>(kPoolPrefix, "pool", "Pool"),
+    make_item_type<fb::PoolCleanup, kPoolCleanupFields>(kPoolCleanupPrefix, "pool_cleanup", "PoolCleanup"),
     make_item_type<fb::ActingGroup, kActingGroupFields>(kActingGroupPrefix, "acting_group", "ActingGroup"),
     make_item_type<fb::AliveGroup, kAliveGroupFields>(kAliveGroupPrefix, "alive_group", "AliveGroup"),
     make_item_type<fb::WitnessSet, kWitnessSetFields>(kWitnessPrefix, "witness_set", "WitnessSet"),

@@ -74,7 +74,7 @@ consteval ValueType make_choice_type(Documentation name, std::span<const std::st
 // Indexed by fb::Role, fb::FailureDomain, fb::Grant::access - 1 and Section.
 inline constexpr std::array<std::string_view, 6> kRoleNames = {"reader", "orchestrator", "operator",
                                                                "admin",  "enroller",     "backup"};
-inline constexpr std::array<std::string_view, 2> kFailureDomainNames = {"host", "rack"};
+inline constexpr std::array<std::string_view, 3> kFailureDomainNames = {"host", "rack", "site"};
 inline constexpr std::array<std::string_view, 3> kAccessNames = {"r", "w", "rw"};
 inline constexpr std::array<std::string_view, 3> kSectionNames = {"topology", "pools", "access"};
 inline constexpr std::array<std::string_view, 5> kFlagNames = {"noout", "nodown", "noup", "noin", "pause"};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/racks.h"
 #include "module/errors.h"
 #include "module/indexes.h"
 
@@ -68,15 +69,22 @@ uint64_t read_host_version(const RecordReader& records, const fb::Daemon& daemon
   return version;
 }
 
-RackCount count_racks(const RecordReader& records, std::string_view device_class, size_t max_rack_count,
-                      size_t max_read_count) {
+RackCount count_racks(const RecordReader& records, const fb::PoolT& pool, size_t max_read_count) {
+  const std::string_view device_class = pool.device_class;
+  std::map<std::string, size_t> site_rack_counts;
+  const auto try_add_rack = [&](std::string_view rack) {
+    if (pool.sites.empty() && pool.copies_per_site == 0) return true;
+    const std::string site(map::find_rack_site(records, rack));
+    return !site.empty() && (pool.sites.empty() || std::ranges::count(pool.sites, site) > 0) &&
+           (pool.copies_per_site == 0 || ++site_rack_counts[site] <= pool.copies_per_site);
+  };
   RackCount count;
   for (auto key = HostRecords::seek_key(kHostSummaryPrefix);
-       key && count.rack_count < max_rack_count && count.read_count < max_read_count; ++count.read_count) {
+       key && count.rack_count < pool.size && count.read_count < max_read_count; ++count.read_count) {
     const HostSummaryKey names = parse_summary_key(*key);
     const bool is_match =
         (device_class.empty() || names.device_class == device_class) && read_summary(records, *key).weight > 0;
-    count.rack_count += is_match ? 1 : 0;
+    count.rack_count += is_match && try_add_rack(names.rack) ? 1 : 0;
     // '0' follows '/', so a match skips the rest of its rack.
     key = HostRecords::seek_key(kHostSummaryPrefix,
                                 is_match ? concatenate_text(kHostSummaryPrefix, names.rack, "0") : *key + '\0');

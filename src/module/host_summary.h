@@ -25,10 +25,9 @@ struct RackCount {
   size_t read_count = 0;
 };
 
-// Counts, up to `max_rack_count`, the racks with weight of `device_class`, or of any class if it is empty. Daemons
-// count also while they are out, as they are before their first boot. Stops after `max_read_count` summaries.
-RackCount count_racks(const RecordReader& records, std::string_view device_class, size_t max_rack_count,
-                      size_t max_read_count = SIZE_MAX);
+// Counts, up to the size of `pool`, the racks with weight that one of its PGs could use. Daemons count also while they
+// are out, as they are before their first boot. Stops after `max_read_count` summaries.
+RackCount count_racks(const RecordReader& records, const fb::PoolT& pool, size_t max_read_count = SIZE_MAX);
 
 // Updates the summaries for a write of a daemon. Null means that there is no record.
 void update_host_summaries(Transaction& transaction, const fb::Daemon* previous, const fb::Daemon* current);

@@ -29,8 +29,14 @@ bool has_same_location(const fb::Daemon& left, const fb::Daemon& right, bool com
 }
 
 bool has_same_constraints(const fb::Pool& left, const fb::Pool& right) {
-  return left.failure_domain() == right.failure_domain() &&
-         to_view(left.device_class()) == to_view(right.device_class());
+  const auto list_sites = [](const fb::Pool& pool) {
+    std::vector<std::string_view> sites;
+    for (size_t index = 0; index < flatbuffers::VectorLength(pool.sites()); ++index)
+      sites.push_back(to_view(pool.sites()->Get(index)));
+    return sites;
+  };
+  return left.failure_domain() == right.failure_domain() && left.copies_per_site() == right.copies_per_site() &&
+         list_sites(left) == list_sites(right) && to_view(left.device_class()) == to_view(right.device_class());
 }
 
 std::vector<PoolId> subtract_grants(const fb::Client& client, const fb::Client* other) {
@@ -82,6 +88,17 @@ std::string make_old_daemon_index_prefix(FeatureMask features) {
 }
 
 std::string make_override_index_prefix(DaemonId daemon_id) { return concatenate_text("s/i/override/", daemon_id, "/"); }
+
+Status visit_override_pools(DaemonId daemon_id, const std::function<Status(PoolId, std::string_view)>& handler) {
+  const std::string prefix = make_override_index_prefix(daemon_id);
+  for (auto key = HostRecords::seek_key(prefix); key;) {
+    // The pool id and the PG have the same number of digits.
+    const std::string pool_prefix = key->substr(0, (prefix.size() + key->size()) / 2);
+    RETURN_IF_ERROR(handler(map::parse_key_number(pool_prefix), pool_prefix));
+    key = HostRecords::seek_key(prefix, pool_prefix + static_cast<char>('9' + 1));
+  }
+  return {};
+}
 
 std::string make_grant_index_prefix(PoolId pool_id) { return concatenate_text("s/i/grant/", pool_id, "/"); }
 

@@ -34,7 +34,7 @@ inline bool is_index_key(std::string_view key) {
 bool is_active(const fb::Daemon& daemon);
 // Compares host, rack, site and device class.
 bool has_same_location(const fb::Daemon& left, const fb::Daemon& right, bool compares_site = true);
-// Compares failure domain and device class.
+// Compares the device class and the rule, apart from the size.
 bool has_same_constraints(const fb::Pool& left, const fb::Pool& right);
 // Returns each address once.
 std::vector<map::IpAddress> get_ip_addresses(const fb::Daemon& daemon);
@@ -62,6 +62,8 @@ inline constexpr std::string_view kOldDaemonIndexPrefix = "s/x/old/";
 std::string make_old_daemon_index_prefix(FeatureMask features);
 // The overrides that name a daemon.
 std::string make_override_index_prefix(DaemonId daemon_id);
+// Calls `handler`, until it fails, with each pool that has such overrides, and with their index prefix.
+Status visit_override_pools(DaemonId daemon_id, const std::function<Status(PoolId, std::string_view prefix)>& handler);
 // The clients with a grant for a pool. The client's name follows the prefix.
 std::string make_grant_index_prefix(PoolId pool_id);
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
-#include "map/placement_score.h"
+#include "map/placement.h"
+#include "map/pool_cleanup.h"
+#include "module/failure_domains.h"
 #include "module/kinds/record_kind.h"
 
 namespace clustermap::module {
@@ -16,6 +18,20 @@ Status check_change(const HostRecords& records, const Transaction::Change& chang
   const RecordKind* kind = find_record_kind(change.key);
   if (kind == nullptr) return make_violation("a known key prefix");
   return kind->check_change(records, change.key, change.previous_value, change.value);
+}
+
+Error describe_conflict(const fb::Daemon& daemon, const map::DomainHashes& domains, const map::PlacementRule& rule,
+                        const map::UsedDomains& used_domains) {
+  const auto make_conflict = [&](const auto&... problem) {
+    return make_error(kFailedPrecondition, "daemons", "daemon ", daemon.id(), problem...);
+  };
+  if (!rule.permits_site(domains.site)) return make_conflict(" is not in a site that the pool uses");
+  if (used_domains.is_domain_available(domains)) {
+    return make_conflict(" exceeds the pool's copies_per_site ", rule.get_site_limit(), " in site ",
+                         to_view(daemon.site()));
+  }
+  return make_conflict(" shares the failure domain ", get_domain_name(daemon, rule.get_domain_type()),
+                       " with another element of daemons");
 }
 
 }  // namespace
@@ -42,7 +58,7 @@ std::string_view hide_token_hash(std::string_view key) {
 }
 
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,
-                      std::span<const DaemonId> daemon_ids) {
+                      std::span<const DaemonId> daemon_ids, bool counts_inactive) {
   if (pg >= pool.pg_count()) {
     return make_error(kFailedPrecondition, "pg", "pg ", pg, " is not less than the pool's pg_count ", pool.pg_count());
   }
@@ -51,43 +67,37 @@ Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_
                       " elements, but the pool's size is ", pool.size());
   }
   const std::string_view device_class = to_view(pool.device_class());
-  // Placement identifies a failure domain by its hash too.
-  std::vector<uint64_t> domains;
-  domains.reserve(daemon_ids.size());
+  const map::PlacementRule rule = map::make_pg_rule(pool, pg);
+  map::UsedDomains used_domains(rule);
   for (const DaemonId id : daemon_ids) {
+    if (id == map::kNoDaemon && pool.placement_version() > 1) continue;
     const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
-    if (daemon == nullptr) return make_error(kNotFound, "daemons", "daemon ", id, " does not exist");
+    if (daemon == nullptr)
+      return make_error(kNotFound, "daemons", "daemon ", static_cast<int32_t>(id), " does not exist");
+    if (!counts_inactive && !is_active(*daemon)) continue;
     if (!device_class.empty() && to_view(daemon->device_class()) != device_class) {
       return make_error(kFailedPrecondition, "daemons", "daemon ", id, " lacks the pool's device_class ", device_class);
     }
-    const auto domain = to_view(pool.failure_domain() == fb::FailureDomain::Rack ? daemon->rack() : daemon->host());
-    const uint64_t domain_hash = map::hash_name(domain);
-    if (std::ranges::find(domains, domain_hash) != domains.end()) {
-      return make_error(kFailedPrecondition, "daemons", "daemon ", id, " shares the failure domain ", domain,
-                        " with another element of daemons");
-    }
-    domains.push_back(domain_hash);
+    const map::DomainHashes domains = map::hash_domains(*daemon);
+    if (!used_domains.try_add(domains)) return describe_conflict(*daemon, domains, rule, used_domains);
   }
   return {};
 }
 
-Status check_override(const RecordReader& records, const fb::Override& entry) {
-  const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(entry.pool_id()));
-  REQUIRE(pool != nullptr);
-  return check_override(records, *pool, entry.pg(), {entry.daemons()->data(), entry.daemons()->size()});
+bool has_strict_overrides(const RecordReader& records, PoolId pool_id) {
+  const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_id));
+  return (pool == nullptr || pool->placement_version() == 1) &&
+         !records.find_record(map::make_pool_cleanup_key(pool_id));
 }
 
-Status check_overrides(const HostRecords& records, std::string_view prefix) {
+Status check_overrides(const HostRecords& records, PoolId pool_id, std::string_view prefix) {
+  if (!has_strict_overrides(records, pool_id)) return {};
+  const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_id));
   return visit_decoded<fb::Override>(records, prefix, [&](std::string_view, const fb::Override& entry) -> Status {
-    return host_get_used_fuel() > kMaxCheckedFuel ? make_work_limit_error() : check_override(records, entry);
+    if (host_get_used_fuel() > kMaxCheckedFuel) return make_work_limit_error();
+    REQUIRE(pool != nullptr);
+    return check_override(records, *pool, entry.pg(), {entry.daemons()->data(), entry.daemons()->size()});
   });
-}
-
-Status delete_invalid_overrides(Transaction& transaction, std::string_view prefix) {
-  const auto delete_if_invalid = [&](std::string_view key, const fb::Override& entry) {
-    return check_override(transaction, entry) ? transaction.check_work_limits() : transaction.delete_record(key);
-  };
-  return visit_decoded<fb::Override>(transaction, prefix, delete_if_invalid);
 }
 
 }  // namespace clustermap::module

@@ -20,11 +20,13 @@ Status check_stored_record(const HostRecords& records, std::string_view key,
 std::string_view hide_token_hash(std::string_view key);
 
 // Checks that `daemon_ids` can be the override of `pg`. The error names the field of override.set that is at fault.
+// Without `counts_inactive`, it ignores the daemons that placement replaces anyway.
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,
-                      std::span<const DaemonId> daemon_ids);
-Status check_override(const RecordReader& records, const fb::Override& entry);
-// For the overrides that visit_records selects with `prefix`.
-Status check_overrides(const HostRecords& records, std::string_view prefix);
-Status delete_invalid_overrides(Transaction& transaction, std::string_view prefix);
+                      std::span<const DaemonId> daemon_ids, bool counts_inactive = true);
+// Whether the overrides of a pool must all pass check_override(). Placement version 2 replaces each daemon that breaks
+// the rule, and a pending cleanup deletes such an override.
+bool has_strict_overrides(const RecordReader& records, PoolId pool_id);
+// For the overrides of one pool that visit_records selects with `prefix`.
+Status check_overrides(const HostRecords& records, PoolId pool_id, std::string_view prefix);
 
 }  // namespace clustermap::module

@@ -48,7 +48,7 @@ struct TopologyChange {
 };
 
 // Approximates the cost of one PG: a score per host, and per daemon of each host that is selected or partly out.
-uint64_t estimate_score_count(const map::Topology& topology, const fb::Pool& pool) {
+uint64_t estimate_version_1_score_count(const map::Topology& topology, const fb::Pool& pool) {
   constexpr uint64_t kOverheadPerReplica = 40;
   uint64_t ranking_count = 0;
   uint64_t max_daemon_count = 0;
@@ -59,6 +59,18 @@ uint64_t estimate_score_count(const map::Topology& topology, const fb::Pool& poo
   });
   return ranking_count * (pool.erasure_k() > 0 ? pool.size() : 1) +
          (pool.size() + 1) * (max_daemon_count + kOverheadPerReplica);
+}
+
+// The cost of version 2 depends on how rare the daemons are that the rule needs, so this measures it.
+uint64_t estimate_score_count(const map::Topology& topology, const fb::Pool& pool) {
+  constexpr uint32_t kSampleCount = 4;
+  constexpr uint64_t kFuelPerScore = 10;
+  const uint64_t version_1_count = map::uses_version_1(pool, 0) ? estimate_version_1_score_count(topology, pool) : 0;
+  if (pool.placement_version() == 1) return version_1_count;
+  const uint64_t initial_fuel = host_get_used_fuel();
+  for (uint32_t index = 0; index < kSampleCount; ++index)
+    std::ignore = map::select_daemons(topology, pool, pool.pg_count() - 1 - index % pool.pg_count());
+  return std::max(version_1_count, (host_get_used_fuel() - initial_fuel) / kSampleCount / kFuelPerScore);
 }
 
 bool is_placed_identically(const fb::Daemon* left, const fb::Daemon* right) {
@@ -120,7 +132,9 @@ class MovementCounter {
       return {map::to_view(previous->device_class()), map::to_view(current->device_class())};
     }
     bool has_same_rule() const {
-      return current->size() == previous->size() && has_same_constraints(*current, *previous);
+      return current->size() == previous->size() && has_same_constraints(*current, *previous) &&
+             current->placement_version() == previous->placement_version() &&
+             current->pinned_pg_count() == previous->pinned_pg_count();
     }
   };
 
@@ -146,8 +160,7 @@ class MovementCounter {
       if (current == nullptr || previous == nullptr) continue;
       // During a split, an override also applies to the children of its PG.
       const bool is_splitting = current->placement_pg_count() != 0 || previous->placement_pg_count() != 0;
-      const bool is_remapped = is_topology_changed_ || current->size() != previous->size() ||
-                               !has_same_constraints(*current, *previous) ||
+      const bool is_remapped = is_topology_changed_ || !PoolChange{current, previous, false}.has_same_rule() ||
                                map::get_placement_pg_count(*current) != map::get_placement_pg_count(*previous) ||
                                (is_splitting && overridden_pgs_.contains(current->id()));
       if (is_remapped || overridden_pgs_.contains(current->id())) pools.push_back({current, previous, is_remapped});

@@ -22,6 +22,8 @@ from clustermap.subscriber import SubscriptionError
 
 MAX_FRAME_BYTES = 64 << 20
 MAX_FRESH_AGE_S = 3
+# A test subscriber computes no placement, so it declares this feature, which the first pool of a new cluster requires.
+PLACEMENT_V2_FEATURE = 1 << 4
 _FRAME_HEADER = struct.Struct("<I")
 _SCHEMA = descriptor_pb2.FileDescriptorSet.FromString((resources.files(__package__) / "subscriber.binpb").read_bytes())
 _MESSAGE_TYPES = message_factory.GetMessages(_SCHEMA.file)
@@ -106,6 +108,7 @@ class RelayConnection(FrameStream):
         source_host: str | None = None,
         identity_file: Path | None = None,
     ) -> None:
+        self._implied_features = PLACEMENT_V2_FEATURE
         self._cluster_id = cluster_id
         context = ssl.create_default_context(cafile=ca_file)
         if identity_file:
@@ -126,10 +129,12 @@ class RelayConnection(FrameStream):
             self.close()
             raise
 
-    def sign_hello(self, private_key: bytes, **fields: Any) -> dict[str, bytes]:
+    def sign_hello(self, private_key: bytes, has_placement_v2: bool = True, **fields: Any) -> dict[str, bytes]:
         """Returns the fields of a SignedHello. `fields` are those of the SubscriberHello."""
         defaults = {"protocol_version": 2, "cluster_id": self._cluster_id, "instance_id": "boot1"}
         defaults |= {"public_key": get_public_key(private_key)}
+        self._implied_features = PLACEMENT_V2_FEATURE if has_placement_v2 else 0
+        fields["features"] = fields.get("features", 0) | self._implied_features
         hello = _MESSAGE_TYPES["clustermap.pb.SubscriberHello"](**defaults | fields).SerializeToString()
         key = Ed25519PrivateKey.from_private_bytes(private_key)
         return {"hello": hello, "signature": key.sign(b"clustermap subscriber v2" + self._channel_binding + hello)}
@@ -139,7 +144,13 @@ class RelayConnection(FrameStream):
 
     def send_request(self, **fields: Any) -> None:
         """Sends the SubscriberRequest with `fields`."""
-        self.send_frame(_MESSAGE_TYPES["clustermap.pb.SubscriberRequest"](**fields).SerializeToString())
+        request = _MESSAGE_TYPES["clustermap.pb.SubscriberRequest"](**fields)
+        for notice in (request.notice, *(forwarded.notice for forwarded in request.report.notices)):
+            if notice.HasField("boot"):
+                notice.boot.features |= self._implied_features
+        for session in request.report.attached:
+            session.features |= self._implied_features
+        self.send_frame(request.SerializeToString())
 
     def receive_event(self, timeout_s: float = 60) -> Any:
         return parse_message("RelayEvent", self.receive_frame(timeout_s))

@@ -22,7 +22,7 @@ class ReplicaConnection:
             tcp_socket = socket.create_connection(("127.0.0.1", member.port))
             connected_socket = context.wrap_socket(tcp_socket, server_hostname="127.0.0.1")
         self.stream = FrameStream(connected_socket)
-        hello = {"protocol_version": 1, "cluster_id": member.cluster.cluster_id, "role": f"ROLE_{role}", "features": 7}
+        hello = {"protocol_version": 1, "cluster_id": member.cluster.cluster_id, "role": f"ROLE_{role}", "features": 63}
         hello |= hello_fields
         self.stream.send_frame(get_message_type("Hello")(**hello).SerializeToString())
 

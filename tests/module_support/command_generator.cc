@@ -60,7 +60,9 @@ class FieldRandomizer {
     if (field == "pg") return draw_index(4);
     if (field == "pg_count") return draw_element({1, 3, 64, 100});
     if (field == "placement_pg_count") return draw_element({3, 64, 70, 100});
-    if (field == "failure_domain") return draw_element({"host", "rack", "rack"});
+    if (field == "failure_domain") return draw_element({"host", "rack", "rack", "site"});
+    if (field == "pinned_pg_count") return draw_element({0, 2});
+    if (field == "copies_per_site") return draw_element({0, 3, 10});
     if (field == "daemons") return draw_daemons();
     if (field == "pools") return {{draw_value("pool"), "rw"}, {draw_value("pool"), "r"}};
     if (field == "flag") return draw_element({"noout", "nodown", "noup", "noin", "pause"});
@@ -74,6 +76,8 @@ class FieldRandomizer {
     if (body.contains("key")) body["scope"] = draw_element({"cluster", "pool:volumes", "host:host-2", "daemon:3"});
     if (body["type"].get<std::string>().starts_with("maintenance.") && body["scope"] == "cluster")
       body["scope"] = "rack:rack-2";
+    if (body.contains("sites") && body["copies_per_site"] == 3) body.erase("sites");
+    if (body["type"] == "pool.clean_up") body["id"] = 1 + draw_index(3);
     if (body.contains("confirm")) body["confirm"] = body["name"];
     if (body.contains("token_sha256")) body["token_sha256"] = make_token_hash(body["name"].get<std::string>());
     if (body["type"] == "token.rotate") body["token_sha256"] = make_token_hash(draw_name("secret", 7));
@@ -148,6 +152,11 @@ std::vector<SampleCommand> make_sample_commands() {
                        "new_name": "c"})"_json},
       {kControllerPrincipal, R"({"type": "pool.advance_split", "name": "c", "placement_pg_count": 12})"_json},
       {"operator", R"({"type": "pool.update", "name": "c", "failure_domain": "rack", "device_class": "hdd"})"_json},
+      {"operator", R"({"type": "pool.create", "name": "d", "pg_count": 8, "size": 2, "sites": ["site-1"],
+                       "copies_per_site": 2, "placement_version": 2})"_json},
+      {"operator", R"({"type": "pool.update", "name": "c", "placement_version": 2, "pinned_pg_count": 8})"_json},
+      {kControllerPrincipal, R"({"type": "pool.release_pgs", "name": "c", "pinned_pg_count": 4})"_json},
+      {kControllerPrincipal, R"({"type": "pool.clean_up", "id": 1})"_json},
       {"operator", R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [9, 13, 17]})"_json},
       {"operator", R"({"type": "override.remove", "pool": "volumes", "pg": 1})"_json},
       {"orchestrator",

@@ -101,8 +101,8 @@ bool wrap_is_client_key(const RecordReader& records, std::string_view name, std:
 decltype(map::locate_pg) call_locate_pg asm("__real_" LOCATE_PG_SYMBOL);
 decltype(map::locate_pg) wrap_locate_pg asm("__wrap_" LOCATE_PG_SYMBOL);
 
-Result<map::Placement> wrap_locate_pg(const RecordReader& records, const map::TopologyView& topology,
-                                      const fb::Pool& pool, uint32_t pg) {
+Result<map::Placement> wrap_locate_pg(const RecordReader& records, map::TopologyViews topology, const fb::Pool& pool,
+                                      uint32_t pg) {
   Result<map::Placement> placement = call_locate_pg(records, topology, pool, pg);
   const std::string_view name = map::to_view(pool.name());
   if (!name.ends_with(".placement.") || !placement || placement->daemons.empty()) return placement;

@@ -247,7 +247,7 @@ class Erasure(TypedDict):
     m: int
 
 
-FailureDomain = Literal["host", "rack"]
+FailureDomain = Literal["host", "rack", "site"]
 
 
 class PoolCreate(TypedDict):
@@ -261,6 +261,9 @@ class PoolCreate(TypedDict):
     failure_domain: NotRequired[FailureDomain]
     device_class: NotRequired[str]
     quota_bytes: NotRequired[int]
+    sites: NotRequired[list[str]]
+    copies_per_site: NotRequired[int]
+    placement_version: NotRequired[int]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -276,6 +279,10 @@ class PoolUpdate(TypedDict):
     failure_domain: NotRequired[FailureDomain]
     device_class: NotRequired[str]
     new_name: NotRequired[str]
+    sites: NotRequired[list[str]]
+    copies_per_site: NotRequired[int]
+    placement_version: NotRequired[int]
+    pinned_pg_count: NotRequired[int]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 

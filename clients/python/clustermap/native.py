@@ -12,6 +12,7 @@ NO_DAEMON = 2**32 - 1
 HASH_SIZE = 32
 _MESSAGE_SIZE = 512
 _MAX_POOL_SIZE = 32
+_NAME_SIZE = 129
 
 
 class Map(ctypes.Structure):
@@ -71,6 +72,10 @@ class PgMapping(ctypes.Structure):
         ("acting", c_uint32 * _MAX_POOL_SIZE),
         ("has_temporary_acting_set", c_bool),
     ]
+
+
+class Locality(ctypes.Structure):
+    _fields_ = [("host", c_char * _NAME_SIZE), ("rack", c_char * _NAME_SIZE), ("site", c_char * _NAME_SIZE)]
 
 
 class Tombstone(ctypes.Structure):

@@ -105,6 +105,9 @@ class Pool(TypedDict):
     placement_version: int
     full: NotRequired[bool]
     placement_pg_count: NotRequired[int]
+    sites: NotRequired[list[str]]
+    copies_per_site: NotRequired[int]
+    pinned_pg_count: NotRequired[int]
     version: int
 
 

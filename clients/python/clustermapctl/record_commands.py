@@ -14,7 +14,8 @@ _WRITTEN_FIELDS = {
     "client": "public_keys pools sections",
     "daemon": "host rack weight device_class public_key",
     "override": "daemons",
-    "pool": "pg_count id size erasure min_size failure_domain device_class quota_bytes",
+    "pool": "pg_count id size erasure min_size failure_domain device_class quota_bytes sites copies_per_site "
+    "placement_version",
     "relay": "address rack",
 }
 # A command that omits one of these fields keeps its value.
@@ -42,7 +43,8 @@ def _update_daemon(target: Any, current: Any, is_host_moved: bool) -> Iterator[d
 
 
 def _update_pool(target: Any, current: Any) -> Iterator[dict[str, Any]]:
-    fields = _select_differences(target, current, "size min_size pg_count quota_bytes failure_domain device_class")
+    names = "size min_size pg_count quota_bytes failure_domain device_class sites copies_per_site placement_version"
+    fields = _select_differences(target, current, names)
     fields |= {"min_size": target["min_size"]} if "size" in fields and "min_size" in target else {}
     update = {"type": "pool.update", "name": current["name"]}
     if fields:

@@ -160,6 +160,11 @@ _CUSTOMIZATIONS = {
         [
             Argument("--device-class", "use only daemons of this class"),
             make_empty_value("--any-device-class", "device_class", "use daemons of every class"),
+            Argument(
+                "--site --sites", "use only daemons of these sites; repeatable",
+                dest="sites", type=values.parse_names, action=shared.ExtendAction,
+            ),
+            Argument("--any-site", "use daemons of every site", dest="sites", action="store_const", const=[]),
         ]
     ),
     "pool delete": _WITH_CONFIRMED_POOL,

@@ -2,6 +2,7 @@
 #include <bit>
 #include <map>
 
+#include "client/daemon/block_candidates.h"
 #include "client/daemon/pg_candidates.h"
 #include "client/past/interval_state.h"
 #include "map/placement.h"
@@ -25,6 +26,8 @@ class DaemonPgs::Implementation {
     PgChanges changes;
     // Skipped epochs may have started an interval and then restored the previous state.
     const bool has_gap = map.get_epoch() != complete_epoch_ && map.get_epoch() != complete_epoch_ + 1;
+    // An exception may have interrupted an update of the candidates.
+    if (!was_complete) candidates_.clear();
     if (!was_complete || has_gap || !client::has_same_placement_sections(previous_map, map)) {
       update_named_pgs(previous_map);
       IntervalStates states = compute_states();
@@ -80,8 +83,12 @@ class DaemonPgs::Implementation {
   }
 
   std::vector<uint32_t> list_candidates(const fb::Pool& pool) {
-    const map::TopologyView& topology = client::get_topology(get_records(), map::to_view(pool.device_class()));
-    std::vector<uint32_t> pgs = candidates_.try_emplace(pool.id(), daemon_id_).first->second.update_pgs(topology, pool);
+    const map::TopologyViews topology = client::get_topology(get_records(), map::to_view(pool.device_class()));
+    auto& [version_1, version_2] = candidates_.try_emplace(pool.id(), daemon_id_, daemon_id_).first->second;
+    std::vector<uint32_t> pgs;
+    if (pool.placement_version() > 1) pgs = version_2.update_pgs(topology.blocks, pool);
+    if (map::uses_version_1(pool, 0))
+      std::ranges::copy(version_1.update_pgs(topology.hosts, pool), std::back_inserter(pgs));
     for (const auto& [key, ids] : named_pgs_) {
       for (const PgId id : ids) {
         if (id.pool_id == pool.id() && id.pg < pool.pg_count()) pgs.push_back(id.pg);
@@ -138,7 +145,7 @@ class DaemonPgs::Implementation {
   Epoch complete_epoch_ = 0;  // That of `states_`.
   // By key, for each override and group of acting sets that names the daemon.
   std::map<std::string, std::vector<PgId>, std::less<>> named_pgs_;
-  std::map<PoolId, client::PgCandidates> candidates_;
+  std::map<PoolId, std::pair<client::PgCandidates, client::BlockCandidates>> candidates_;
   IntervalStates states_;
 };
 

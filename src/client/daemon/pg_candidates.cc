@@ -40,8 +40,9 @@ const std::vector<uint32_t>& PgCandidates::update_pgs(const map::TopologyView& t
     pgs_.clear();
     return pgs_;
   }
-  const Parameters parameters{map::get_placement_pg_count(pool), pool.size(), pool.erasure_k() > 0,
-                              pool.failure_domain(), host->item.hash};
+  const uint32_t pg_count = pool.placement_version() == 1 ? map::get_placement_pg_count(pool) : pool.pinned_pg_count();
+  const Parameters parameters{pg_count, pool.size(), pool.erasure_k() > 0, map::get_version_1_domain(pool),
+                              host->item.hash};
   if (!check_witnesses(topology) || parameters != parameters_ || host->item.weight > max_host_weight_) {
     parameters_ = parameters;
     select_seeds(topology, pool.id(), *host);

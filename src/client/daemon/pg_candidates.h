@@ -8,7 +8,7 @@
 
 namespace clustermap::client {
 
-// A small superset of the PGs of one pool for which placement selects one daemon, whatever their overrides.
+// A small superset of the PGs of one pool for which placement version 1 selects one daemon, whatever their overrides.
 //
 // A host is not selected if *witnesses*, which are other hosts in as many failure domains as the pool's size, rank
 // before it. That is tested once for every PG, with a margin on all weights, and holds until a witness or the host
@@ -17,7 +17,8 @@ class PgCandidates {
  public:
   explicit PgCandidates(DaemonId daemon_id) : daemon_id_(daemon_id) {}
 
-  // `pool` is valid, and `topology` is that of its device class. Returns PGs below the pool's placement PG count.
+  // `pool` is valid, and `topology` is that of its device class. Returns PGs below the pool's placement PG count,
+  // or in a converted pool below its pinned PG count.
   const std::vector<uint32_t>& update_pgs(const map::TopologyView& topology, const fb::Pool& pool);
 
  private:

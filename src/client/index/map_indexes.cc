@@ -4,7 +4,6 @@
 #include <map>
 
 #include "client/index/index_segment.h"
-#include "client/index/topology_index.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "protocol/quarantine.h"
@@ -65,10 +64,10 @@ class IndexedRecords final : public RecordReader {
 
 // Selects the topologies that the pools use.
 void select_topologies(const RecordReader& records, TopologyIndexEditor& editor) {
-  std::set<std::string_view> device_classes;
+  TopologyIndexEditor::DeviceClasses device_classes;
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     if (const auto* pool = map::decode_record<fb::Pool>(value))
-      device_classes.insert(map::to_view(pool->device_class()));
+      device_classes[map::to_view(pool->device_class())] |= pool->placement_version() > 1;
     return true;
   });
   editor.set_device_classes(device_classes, records);
@@ -109,6 +108,7 @@ bool changes_pool_indexes(const RecordReader& previous, const RecordReader& reco
   const auto* previous_pool = map::find_decoded<fb::Pool>(previous, key);
   const auto* pool = map::find_decoded<fb::Pool>(records, key);
   return previous_pool == nullptr || pool == nullptr ||
+         previous_pool->placement_version() != pool->placement_version() ||
          map::to_view(previous_pool->name()) != map::to_view(pool->name()) ||
          map::to_view(previous_pool->device_class()) != map::to_view(pool->device_class());
 }
@@ -198,10 +198,6 @@ std::optional<std::string_view> find_pool_key(const RecordSet& records, std::str
   const auto* entry =
       std::ranges::lower_bound(*names, pool_name, {}, [](const PoolName& other) { return to_view(other.name); });
   return entry != names->end() && to_view(entry->name) == pool_name ? std::optional(to_view(entry->key)) : std::nullopt;
-}
-
-const map::TopologyView& get_topology(const RecordSet& records, std::string_view device_class) {
-  return *find_topology(records, device_class);
 }
 
 const map::PrefixLengthIndex& get_prefix_lengths(const RecordSet& records) {

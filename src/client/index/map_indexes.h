@@ -41,8 +41,6 @@ IndexSources build_indexes(RecordSet& output, const IndexInput& input);
 IndexSources update_indexes(RecordSet& output, const IndexInput& input, const Delta& delta, const IndexBase& base);
 
 std::optional<std::string_view> find_pool_key(const RecordSet& records, std::string_view pool_name);
-// Some pool must have `device_class`.
-const map::TopologyView& get_topology(const RecordSet& records, std::string_view device_class);
 const map::PrefixLengthIndex& get_prefix_lengths(const RecordSet& records);
 
 }  // namespace clustermap::client

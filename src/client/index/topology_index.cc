@@ -16,18 +16,52 @@ using Bucket = TopologyView::Bucket;
 using Change = TopologyIndexEditor::Change;
 using Daemon = TopologyView::Daemon;
 using Host = TopologyView::Host;
-// The first object of the index, in order of device class, with one view in each span.
-using TopologyViews = RelativeSpan<RelativeSpan<TopologyView>>;
+// The views of one device class. The size of the span is 1 for a TopologyView alone, which is all that release 0.5
+// writes or reads, and 2 for the start of a ViewPair.
+using ClassEntry = RelativeSpan<TopologyView>;
+struct ViewPair {
+  TopologyView hosts;
+  map::BlockTopologyView blocks;
+};
+// The first object of the index, in order of device class.
+using ClassEntries = RelativeSpan<ClassEntry>;
 
 // On average. A change copies its bucket, and a placement pays for the end of each; see journal/topology-buckets.md.
 constexpr size_t kMaxHostsPerBucket = 256;
 constexpr size_t kMaxBytesPerHost = sizeof(Host) + sizeof(uint64_t);  // See TopologyView::get_hashes().
 
-const TopologyViews* find_views(const RecordSet& records) {
-  return static_cast<const TopologyViews*>(records.find_index(Section::kTopology));
+const ClassEntries* find_views(const RecordSet& records) {
+  return static_cast<const ClassEntries*>(records.find_index(Section::kTopology));
 }
 
-std::string_view get_device_class(const RelativeSpan<TopologyView>& view) { return view.data()->get_device_class(); }
+std::string_view get_device_class(const ClassEntry& entry) { return entry.data()->get_device_class(); }
+
+// These three return nullptr if `records` have no such index.
+const ClassEntry* find_entry(const RecordSet& records, std::string_view device_class) {
+  const ClassEntries* entries = find_views(records);
+  if (entries == nullptr) return nullptr;
+  const auto* entry = std::ranges::lower_bound(*entries, device_class, {}, get_device_class);
+  return entry != entries->end() && get_device_class(*entry) == device_class ? entry : nullptr;
+}
+
+const TopologyView* get_hosts(const ClassEntry* entry) { return entry == nullptr ? nullptr : entry->data(); }
+
+const map::BlockTopologyView* get_blocks(const ClassEntry* entry) {
+  return entry != nullptr && entry->size() == 2 ? &reinterpret_cast<const ViewPair*>(entry->data())->blocks : nullptr;
+}
+
+const map::BlockTopologyView& get_blocks_or_empty(const ClassEntry* entry) {
+  static constexpr map::BlockTopologyView kEmptyView;
+  const map::BlockTopologyView* blocks = get_blocks(entry);
+  return blocks == nullptr ? kEmptyView : *blocks;
+}
+
+template <typename Element>
+std::span<const Element> get_changes(const std::map<std::string_view, std::vector<Element>>& changes,
+                                     std::string_view device_class) {
+  const auto position = changes.find(device_class);
+  return position == changes.end() ? std::span<const Element>() : position->second;
+}
 
 std::pair<uint64_t, uint64_t> get_host_key(const Change& change) {
   return {change.entry.host_hash, change.entry.rack_hash};
@@ -158,19 +192,30 @@ unsigned choose_split_bit_count(size_t host_count) {
   return std::bit_width(host_count / (TopologyView::kGroupCount * kMaxHostsPerBucket));
 }
 
-const TopologyView* append_topology(Segment& segment, std::string_view device_class, const TopologyView* stored,
-                                    std::span<const Change> changes) {
+TopologyView append_hosts(Segment& segment, std::string_view device_class, const TopologyView* stored,
+                          std::span<const Change> changes) {
   TopologyView view = stored != nullptr ? *stored : TopologyView();
   const unsigned split_bit_count = choose_split_bit_count(view.get_host_count() + count_hosts(changes));
   // Buckets that have become small stay until the next compaction, so no sequence of changes rebuilds them often.
   if (stored != nullptr && segment.contains(stored) && view.get_split_bit_count() >= split_bit_count) {
-    if (changes.empty()) return stored;
     update_buckets(segment, view, changes);
   } else {
     view.set_device_class(append_objects(segment, device_class));
     rebuild_buckets(segment, view, changes, split_bit_count);
   }
-  return append_object(segment, view);
+  return view;
+}
+
+ClassEntry append_entry(Segment& segment, std::string_view device_class, bool has_blocks, const ClassEntry* stored,
+                        std::span<const Change> changes, std::span<const BlockChange> block_changes) {
+  if (stored != nullptr && segment.contains(stored->data()) && changes.empty() && block_changes.empty() &&
+      has_blocks == (get_blocks(stored) != nullptr)) {
+    return *stored;
+  }
+  const TopologyView hosts = append_hosts(segment, device_class, get_hosts(stored), changes);
+  if (!has_blocks) return std::span(append_object(segment, hosts), 1);
+  const ViewPair pair{hosts, append_blocks(segment, get_blocks_or_empty(stored), block_changes)};
+  return std::span(&append_object(segment, pair)->hosts, 2);
 }
 
 // Calls `visit` with the device class of each topology that would contain `daemon`.
@@ -181,97 +226,128 @@ void visit_device_classes(const fb::Daemon& daemon, const auto& visit) {
   }
 }
 
-}  // namespace
-
-const TopologyView* find_topology(const RecordSet& records, std::string_view device_class) {
-  const TopologyViews* views = find_views(records);
-  if (views == nullptr) return nullptr;
-  const auto* view = std::ranges::lower_bound(*views, device_class, {}, get_device_class);
-  return view != views->end() && get_device_class(*view) == device_class ? view->data() : nullptr;
-}
-
-void TopologyIndexEditor::update_daemon(const fb::Daemon* previous, const fb::Daemon* current) {
-  const auto previous_entry = TopologyView::make_entry(previous);
-  const auto entry = TopologyView::make_entry(current);
+// Calls `visit` with the device class, the result of `make_entry` and whether it is an insertion, for each change that
+// the write of a daemon makes to a topology.
+void visit_entry_changes(const fb::Daemon* previous, const fb::Daemon* current, const auto& make_entry,
+                         const auto& visit) {
+  const auto previous_entry = make_entry(previous);
+  const auto entry = make_entry(current);
   if (previous_entry == entry &&
       (!entry || map::to_view(previous->device_class()) == map::to_view(current->device_class()))) {
     return;
   }
-  const auto add_change = [this](const fb::Daemon& daemon, const Change& change) {
-    visit_device_classes(daemon, [&](std::string_view device_class) {
-      if (find_topology(base_, device_class) != nullptr) changes_[device_class].push_back(change);
-    });
-  };
-  if (previous_entry) add_change(*previous, {*previous_entry, false});
-  if (entry) add_change(*current, {*entry, true});
+  if (previous_entry)
+    visit_device_classes(*previous, [&](auto device_class) { visit(device_class, *previous_entry, false); });
+  if (entry) visit_device_classes(*current, [&](auto device_class) { visit(device_class, *entry, true); });
 }
 
-void TopologyIndexEditor::set_device_classes(const std::set<std::string_view>& device_classes,
-                                             const RecordReader& records) {
+}  // namespace
+
+map::TopologyViews get_topology(const RecordSet& records, std::string_view device_class) {
+  const ClassEntry* entry = find_entry(records, device_class);
+  return {*entry->data(), get_blocks_or_empty(entry)};
+}
+
+void TopologyIndexEditor::update_daemon(const fb::Daemon* previous, const fb::Daemon* current) {
+  update_hosts(previous, current);
+  update_blocks(previous, current);
+}
+
+void TopologyIndexEditor::update_hosts(const fb::Daemon* previous, const fb::Daemon* current) {
+  visit_entry_changes(previous, current, TopologyView::make_entry,
+                      [this](auto device_class, const auto& entry, bool is_insertion) {
+                        if (find_entry(base_, device_class) != nullptr)
+                          changes_[device_class].push_back({entry, is_insertion});
+                      });
+}
+
+void TopologyIndexEditor::update_blocks(const fb::Daemon* previous, const fb::Daemon* current) {
+  visit_entry_changes(previous, current, map::BlockTopologyView::make_daemon,
+                      [this](auto device_class, const auto& daemon, bool is_insertion) {
+                        if (get_blocks(find_entry(base_, device_class)) != nullptr)
+                          block_changes_[device_class].push_back({daemon, is_insertion});
+                      });
+}
+
+void TopologyIndexEditor::set_device_classes(const DeviceClasses& device_classes, const RecordReader& records) {
   device_classes_.emplace(device_classes.begin(), device_classes.end());
-  std::map<std::string_view, std::vector<Change>> insertions;
-  for (const std::string_view device_class : device_classes) {
-    if (find_topology(base_, device_class) == nullptr) insertions[device_class];
+  decltype(changes_) insertions;
+  decltype(block_changes_) block_insertions;
+  for (const auto& [device_class, has_blocks] : device_classes) {
+    const ClassEntry* entry = find_entry(base_, device_class);
+    if (entry == nullptr) insertions[device_class];
+    if (has_blocks && get_blocks(entry) == nullptr) block_insertions[device_class];
   }
-  if (insertions.empty()) return;
+  if (insertions.empty() && block_insertions.empty()) return;
   records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* daemon = map::decode_record<fb::Daemon>(value);
     if (daemon == nullptr) return true;
     visit_device_classes(*daemon, [&](std::string_view device_class) {
-      const auto position = insertions.find(device_class);
-      if (position == insertions.end()) return;
-      if (const auto entry = TopologyView::make_entry(daemon)) position->second.push_back({*entry, true});
+      const auto add_insertion = [&](auto& lists, const auto& make_entry) {
+        const auto position = lists.find(device_class);
+        if (position == lists.end()) return;
+        if (const auto entry = make_entry(daemon)) position->second.push_back({*entry, true});
+      };
+      add_insertion(insertions, TopologyView::make_entry);
+      add_insertion(block_insertions, map::BlockTopologyView::make_daemon);
     });
     return true;
   });
   changes_.merge(insertions);
+  block_changes_.merge(block_insertions);
 }
 
-std::vector<std::string_view> TopologyIndexEditor::list_base_classes() const {
-  std::vector<std::string_view> device_classes;
-  if (const TopologyViews* views = find_views(base_)) {
-    std::ranges::transform(*views, std::back_inserter(device_classes), get_device_class);
+TopologyIndexEditor::ClassList TopologyIndexEditor::list_base_classes() const {
+  ClassList device_classes;
+  if (const ClassEntries* entries = find_views(base_)) {
+    for (const ClassEntry& entry : *entries)
+      device_classes.emplace_back(get_device_class(entry), get_blocks(&entry) != nullptr);
   }
   return device_classes;
 }
 
+// The bound is that of a copy to another segment.
+size_t TopologyIndexEditor::compute_max_byte_count(std::string_view device_class, bool has_blocks) const {
+  const ClassEntry* entry = find_entry(base_, device_class);
+  const std::span<const Change> changes = get_changes(changes_, device_class);
+  size_t byte_count = count_hosts(changes) * kMaxBytesPerHost + changes.size() * sizeof(Daemon);
+  size_t max_host_count = changes.size();
+  if (const TopologyView* view = get_hosts(entry)) {
+    max_host_count += view->get_host_count();
+    byte_count += view->get_host_count() * kMaxBytesPerHost + view->get_daemon_count() * sizeof(Daemon) +
+                  view->get_bucket_count() * sizeof(Bucket);
+  }
+  if (has_blocks)
+    byte_count += compute_max_block_bytes(get_blocks_or_empty(entry), get_changes(block_changes_, device_class));
+  const size_t max_bucket_count = TopologyView::kGroupCount << choose_split_bit_count(max_host_count);
+  return byte_count + 2 * sizeof(TopologyView) + device_class.size() + max_bucket_count * sizeof(Bucket);
+}
+
 void TopologyIndexEditor::write_index(RecordSet& output) {
-  const std::vector<std::string_view> base_classes = list_base_classes();
-  const std::vector<std::string_view>& device_classes = device_classes_ ? *device_classes_ : base_classes;
+  const ClassList base_classes = list_base_classes();
+  const ClassList& device_classes = device_classes_ ? *device_classes_ : base_classes;
   if (device_classes.empty() && output.find_index(Section::kTopology) == nullptr) return;
-  if (changes_.empty() && device_classes == base_classes &&
+  if (!has_changes() && device_classes == base_classes &&
       output.try_restore_index(Section::kTopology, find_views(base_))) {
     return;
-  }
-  // The bound is that of a copy to another segment.
-  size_t max_byte_count = sizeof(TopologyViews);
-  std::vector<const TopologyView*> stored_views;
-  for (const std::string_view device_class : device_classes) {
-    const auto position = changes_.find(device_class);
-    size_t max_host_count = position == changes_.end() ? 0 : position->second.size();
-    if (const TopologyView* view = stored_views.emplace_back(find_topology(base_, device_class))) {
-      max_host_count += view->get_host_count();
-      max_byte_count += view->get_host_count() * kMaxBytesPerHost + view->get_daemon_count() * sizeof(Daemon) +
-                        view->get_bucket_count() * sizeof(Bucket);
-    }
-    const size_t max_bucket_count = TopologyView::kGroupCount << choose_split_bit_count(max_host_count);
-    max_byte_count += 2 * sizeof(TopologyView) + device_class.size() + max_bucket_count * sizeof(Bucket);
   }
   for (auto& [device_class, changes] : changes_) {
     std::ranges::sort(changes, {}, [](const Change& change) {
       return std::tuple(change.entry.host_hash, change.entry.rack_hash, change.entry.daemon.id, change.is_insertion);
     });
-    max_byte_count += count_hosts(changes) * kMaxBytesPerHost + changes.size() * sizeof(Daemon);
   }
+  for (auto& [device_class, changes] : block_changes_) sort_block_changes(changes);
+  size_t max_byte_count = sizeof(ClassEntries);
+  for (const auto& [device_class, has_blocks] : device_classes)
+    max_byte_count += compute_max_byte_count(device_class, has_blocks);
   output.write_index(Section::kTopology, max_byte_count, [&](Segment& segment) {
-    std::vector<RelativeSpan<TopologyView>> views;
-    views.reserve(device_classes.size());
-    for (size_t index = 0; index < device_classes.size(); ++index) {
-      const auto position = changes_.find(device_classes[index]);
-      const auto changes = position == changes_.end() ? std::span<const Change>() : position->second;
-      views.emplace_back(std::span(append_topology(segment, device_classes[index], stored_views[index], changes), 1));
+    std::vector<ClassEntry> entries;
+    entries.reserve(device_classes.size());
+    for (const auto& [device_class, has_blocks] : device_classes) {
+      entries.push_back(append_entry(segment, device_class, has_blocks, find_entry(base_, device_class),
+                                     get_changes(changes_, device_class), get_changes(block_changes_, device_class)));
     }
-    return append_object(segment, TopologyViews(append_objects(segment, views)));
+    return append_object(segment, ClassEntries(append_objects(segment, entries)));
   });
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "map/placement_rule.h"
 #include "module/capacity.h"
 #include "module/commands/acting_sets.h"
 #include "module/commands/daemon_state.h"
@@ -90,21 +91,37 @@ class NetEffect {
   Status check_constraints(const fb::Pool& pool, const fb::Pool& previous) const {
     const bool has_grown = pool.size() > previous.size();
     if (!has_grown && has_same_constraints(pool, previous)) return {};
-    if (pool.failure_domain() < previous.failure_domain()) {
-      return make_unsafe_error("failure_domain",
-                               "failure_domain host lets one rack hold every replica of a PG of pool ",
-                               map::to_view(pool.name()));
-    }
+    RETURN_IF_ERROR(check_separation(pool, previous));
     RETURN_IF_ERROR(records_.check_work_limits());
     const size_t domain_count = DomainCounter().count_domains(pool);
     // Without a domain, the pool is in a cluster that is being set up.
     if (has_grown && domain_count > 0 && domain_count < pool.size())
       return make_unsafe_error("size", describe_shortage(pool, domain_count), " after this change");
     if (domain_count >= pool.size() || has_same_constraints(pool, previous) ||
-        (pool.device_class() == nullptr && pool.failure_domain() == previous.failure_domain()))
+        (pool.device_class() == nullptr && pool.failure_domain() == previous.failure_domain() &&
+         !map::has_site_rule(pool)))
       return {};
-    return make_unsafe_error(pool.failure_domain() == previous.failure_domain() ? "device_class" : "failure_domain",
-                             describe_shortage(pool, domain_count), " after this change");
+    return make_unsafe_error(get_changed_constraint(pool, previous), describe_shortage(pool, domain_count),
+                             " after this change");
+  }
+
+  static std::string_view get_changed_constraint(const fb::Pool& pool, const fb::Pool& previous) {
+    if (pool.failure_domain() != previous.failure_domain()) return "failure_domain";
+    if (map::to_view(pool.device_class()) != map::to_view(previous.device_class())) return "device_class";
+    return pool.copies_per_site() != previous.copies_per_site() ? "copies_per_site" : "sites";
+  }
+
+  static Status check_separation(const fb::Pool& pool, const fb::Pool& previous) {
+    const std::string_view name = map::to_view(pool.name());
+    if (pool.failure_domain() == fb::FailureDomain::Host && previous.failure_domain() != fb::FailureDomain::Host) {
+      return make_unsafe_error("failure_domain",
+                               "failure_domain host lets one rack hold several replicas of a PG of pool ", name);
+    }
+    // A larger pool may have as many more copies in one site as it has in all.
+    if (pool.size() - map::get_site_limit(pool) >= previous.size() - map::get_site_limit(previous)) return {};
+    return make_unsafe_error(get_changed_constraint(pool, previous), "one site could hold ", map::get_site_limit(pool),
+                             " instead of ", map::get_site_limit(previous), " replicas or shards of a PG of pool ",
+                             name);
   }
 
   Status check_revoked_grants(const fb::Pool& deleted_pool) {
@@ -217,16 +234,41 @@ class NetEffect {
     return status;
   }
 
-  // Records whether the host or the rack that `daemon` has left is now empty for a pool.
-  void record_vacancies(const NetChange<fb::Daemon>& daemon, fb::FailureDomain type) {
+  // Records whether the host, the rack or the site that `daemon` has left is now empty for a pool. With `is_site_move`,
+  // the daemon is still in that failure domain, which is in another site.
+  void record_vacancies(const NetChange<fb::Daemon>& daemon, fb::FailureDomain type, bool is_site_move) {
     const fb::Daemon& previous = *daemon.previous;
     const std::string_view own_class = map::to_view(previous.device_class());
-    const std::string_view domain = map::to_view(type == fb::FailureDomain::Host ? previous.host() : previous.rack());
-    if (!searched_domains_.emplace(type, domain, own_class).second) return;
+    if (!searched_domains_.emplace(type, get_domain_name(previous, type), own_class, is_site_move).second) return;
     for (const std::string_view device_class : {own_class, std::string_view()}) {
       if (has_active_peer(previous, type, device_class)) return;
-      vacancies_[{device_class, type}] = daemon.last_change_index;
+      vacancies_[{device_class, type}][{map::to_view(previous.site()), is_site_move}] = daemon.last_change_index;
     }
+  }
+
+  void record_vacancies(const NetChange<fb::Daemon>& daemon) {
+    const fb::Daemon& previous = *daemon.previous;
+    const fb::Daemon* current = daemon.current;
+    const bool stays_in_class = current != nullptr && is_active(*current) &&
+                                map::to_view(previous.device_class()) == map::to_view(current->device_class());
+    const bool stays_in_site = stays_in_class && map::to_view(previous.site()) == map::to_view(current->site());
+    for (const auto type : {fb::FailureDomain::Host, fb::FailureDomain::Rack, fb::FailureDomain::Site}) {
+      const bool stays_in_domain = stays_in_class && get_domain_name(previous, type) == get_domain_name(*current, type);
+      const bool concerns_only_sites = stays_in_domain || type == fb::FailureDomain::Site;
+      if ((stays_in_domain && stays_in_site) || (concerns_only_sites && previous.site() == nullptr)) continue;
+      record_vacancies(daemon, type, stays_in_domain);
+    }
+  }
+
+  // Returns the index of a change that has taken a failure domain from `pool`.
+  std::optional<size_t> find_vacancy(const fb::Pool& pool) const {
+    const auto vacancies = vacancies_.find({map::to_view(pool.device_class()), pool.failure_domain()});
+    if (vacancies == vacancies_.end()) return std::nullopt;
+    for (const auto& [location, change_index] : vacancies->second) {
+      const auto [site, is_site_move] = location;
+      if (uses_site(pool, site) && (!is_site_move || map::has_site_rule(pool))) return change_index;
+    }
+    return std::nullopt;
   }
 
   // Refuses to empty a failure domain of a pool that then has too few.
@@ -236,19 +278,15 @@ class NetEffect {
       const bool stays_active = daemon.current != nullptr && is_active(*daemon.current);
       if (stays_active && has_same_location(*daemon.previous, *daemon.current)) continue;
       RETURN_IF_ERROR(records_.check_work_limits());
-      const bool stays_on_host =
-          stays_active && map::to_view(daemon.previous->host()) == map::to_view(daemon.current->host()) &&
-          map::to_view(daemon.previous->device_class()) == map::to_view(daemon.current->device_class());
-      if (!stays_on_host) record_vacancies(daemon, fb::FailureDomain::Host);
-      record_vacancies(daemon, fb::FailureDomain::Rack);
+      record_vacancies(daemon);
     }
     if (vacancies_.empty()) return {};
     DomainCounter counter;
     return visit_decoded<fb::Pool>(records_, map::kPoolPrefix, [&](std::string_view, const fb::Pool& pool) -> Status {
       RETURN_IF_ERROR(records_.check_work_limits());
-      const auto vacancy = vacancies_.find({map::to_view(pool.device_class()), pool.failure_domain()});
-      if (vacancy == vacancies_.end() || counter.count_domains(pool) >= pool.size()) return {};
-      unsafe_change_index_ = vacancy->second;
+      const std::optional<size_t> change_index = find_vacancy(pool);
+      if (!change_index || counter.count_domains(pool) >= pool.size()) return {};
+      unsafe_change_index_ = *change_index;
       return make_unsafe_error("", describe_shortage(pool, counter.count_domains(pool)), " after this change");
     });
   }
@@ -257,10 +295,12 @@ class NetEffect {
   Changes changes_;
   NetChanges<fb::Daemon> daemons_;
   std::optional<std::set<PoolId>> granted_pool_ids_;
-  // By a pool's device class and failure domain, a change that emptied such a domain.
-  std::map<std::pair<std::string_view, fb::FailureDomain>, size_t> vacancies_;
+  // By a pool's device class and failure domain, and then by site and `is_site_move`, a change that emptied such a
+  // domain.
+  std::map<std::pair<std::string_view, fb::FailureDomain>, std::map<std::pair<std::string_view, bool>, size_t>>
+      vacancies_;
   // A search skips each index entry that the request has deleted, so it runs once for each domain and class.
-  std::set<std::tuple<fb::FailureDomain, std::string_view, std::string_view>> searched_domains_;
+  std::set<std::tuple<fb::FailureDomain, std::string_view, std::string_view, bool>> searched_domains_;
   size_t unsafe_change_index_ = 0;
 };
 

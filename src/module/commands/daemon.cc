@@ -12,7 +12,7 @@
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
 #include "module/host_summary.h"
-#include "module/invariants.h"
+#include "module/pool_cleanup.h"
 
 namespace clustermap::module {
 namespace {
@@ -78,7 +78,7 @@ Status relocate_daemon(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(check_spellings(command));
   RETURN_IF_ERROR(assign_rack_site(transaction, command, *daemon));
   RETURN_IF_ERROR(store_daemon(transaction, *daemon));
-  RETURN_IF_ERROR(delete_invalid_overrides(transaction, make_override_index_prefix(daemon->id)));
+  RETURN_IF_ERROR(clean_up_daemon_overrides(transaction, daemon->id));
   return delete_vacated_scopes(transaction, previous);
 }
 
@@ -171,7 +171,7 @@ Status remove_daemon(Transaction& transaction, const Command& command) {
     RETURN_IF_ERROR(transaction.delete_record(key));
   }
   RETURN_IF_ERROR(erase_alive_epoch(transaction, daemon->id));
-  RETURN_IF_ERROR(transaction.delete_records(make_override_index_prefix(daemon->id)));
+  RETURN_IF_ERROR(remove_override_daemon(transaction, daemon->id));
   RETURN_IF_ERROR(transaction.delete_record(map::make_daemon_key(daemon->id)));
   RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_daemon_scope(daemon->id)));
   return delete_vacated_scopes(transaction, *daemon);
@@ -207,7 +207,7 @@ Status move_host(Transaction& transaction, const Command& command) {
     daemon.rack = command.fields.get_text("rack");
     RETURN_IF_ERROR(assign_rack_site(transaction, command, daemon));
     RETURN_IF_ERROR(store_daemon(transaction, daemon));
-    return delete_invalid_overrides(transaction, make_override_index_prefix(daemon.id));
+    return clean_up_daemon_overrides(transaction, daemon.id);
   };
   RETURN_IF_ERROR(visit_decoded<fb::Daemon>(transaction, make_host_index_prefix(host), move_daemon));
   return delete_vacated_scopes(transaction, previous);
@@ -324,11 +324,11 @@ constexpr CommandType kDaemonTypes[] = {
      .may_stop_daemon = true},
     {.name = "daemon.remove",
      .role = Role::kOperator,
-     .summary = "Delete a daemon, its attributes and every override that names it",
-     .details =
-         "Its disk gets a tombstone, and it leaves the temporary acting sets. A host, rack or site without a daemon "
-         "loses its flags and attributes",
-     .consequence = "deletes each daemon and the overrides that name it",
+     .summary = "Delete a daemon and its attributes",
+     .details = "Its disk gets a tombstone, and it leaves the temporary acting sets and the overrides, which placement "
+                "version 1 deletes whole. A host, rack or site without a daemon "
+                "loses its flags and attributes",
+     .consequence = "deletes each daemon, also from the overrides that name it",
      .fields = kIdFields,
      .example = R"({"id": 7})",
      .apply_command = remove_daemon,

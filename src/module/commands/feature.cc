@@ -5,17 +5,6 @@
 namespace clustermap::module {
 namespace {
 
-// Visits one daemon for each distinct set of features.
-std::optional<DaemonId> find_daemon_without(const Transaction& transaction, Feature feature) {
-  for (auto key = transaction.seek_key(kOldDaemonIndexPrefix); key;) {
-    const std::string_view features_key = std::string_view(*key).substr(0, key->rfind('/'));
-    const FeatureMask features = map::parse_key_number(features_key);
-    if ((features & to_mask(feature)) == 0) return map::parse_key_number(*key);
-    key = transaction.seek_key(kOldDaemonIndexPrefix, make_old_daemon_index_prefix(features + 1));
-  }
-  return std::nullopt;
-}
-
 Status require_named_feature(Transaction& transaction, const Command& command) {
   const auto feature = static_cast<Feature>(command.fields.get_number("feature"));
   RETURN_IF_ERROR(check_record_version<fb::RequiredFeature>(transaction, command, make_feature_key(feature)));
@@ -37,6 +26,17 @@ constexpr CommandType kFeatureTypes[] = {
 };
 
 }  // namespace
+
+// Visits one daemon for each distinct set of features.
+std::optional<DaemonId> find_daemon_without(const Transaction& transaction, Feature feature) {
+  for (auto key = transaction.seek_key(kOldDaemonIndexPrefix); key;) {
+    const std::string_view features_key = std::string_view(*key).substr(0, key->rfind('/'));
+    const FeatureMask features = map::parse_key_number(features_key);
+    if ((features & to_mask(feature)) == 0) return map::parse_key_number(*key);
+    key = transaction.seek_key(kOldDaemonIndexPrefix, make_old_daemon_index_prefix(features + 1));
+  }
+  return std::nullopt;
+}
 
 bool is_feature_available(const Transaction& transaction, Feature feature) {
   return is_feature_required(transaction, feature) ||

@@ -5,6 +5,9 @@
 
 namespace clustermap::module {
 
+// Returns an up daemon that booted without `feature`.
+std::optional<DaemonId> find_daemon_without(const Transaction& transaction, Feature feature);
+
 // Whether `feature` is required, or daemons are up and all of them booted with it.
 bool is_feature_available(const Transaction& transaction, Feature feature);
 

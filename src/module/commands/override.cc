@@ -1,3 +1,4 @@
+#include "map/acting_sets.h"
 #include "module/commands/table.h"
 #include "module/invariants.h"
 
@@ -30,17 +31,36 @@ void estimate_set_fuel(const RecordReader&, const JsonValue& fields, FuelEstimat
   estimate.add_references(fields.get_member("daemons").children.size());
 }
 
+// Sets the `number` of each -1 to map::kNoDaemon.
+Status validate_override_daemons(JsonValue& value) {
+  const auto is_gap = [](const JsonValue& id) { return id.kind == JsonValue::Kind::kReal && id.real == -1; };
+  if (value.children.size() > kMaxShardCount || std::ranges::none_of(value.children, is_gap))
+    return validate_value(value, kList<kDaemonId, kMaxShardCount>);
+  JsonValue ids = value;
+  std::erase_if(ids.children, is_gap);
+  RETURN_IF_ERROR(validate_value(ids, kList<kDaemonId, kMaxShardCount>));
+  auto next_id = ids.children.begin();
+  for (JsonValue& id : value.children) id.number = is_gap(id) ? map::kNoDaemon : (next_id++)->number;
+  return {};
+}
+
+constexpr ValueType kOverrideDaemons = [] {
+  ValueType type = kList<kDaemonId, kMaxShardCount>;
+  type.validate_value = validate_override_daemons;
+  return type;
+}();
 constexpr Field kSetFields[] = {
     {"pool", kName, "The pool name"},
     {"pg", kPgNumber, "The PG number"},
-    {"daemons", kList<kDaemonId, kMaxShardCount>, "Daemon ids, primary first"},
+    {"daemons", kOverrideDaemons, "Daemon ids, primary first"},
 };
 
 constexpr CommandType kOverrideTypes[] = {
     {.name = "override.set",
      .role = Role::kOperator,
      .summary = "Assign a PG to explicit daemons",
-     .details = "`daemons` lists `size` daemons of the pool's device class, each in another failure domain",
+     .details = "`daemons` lists `size` daemons of the pool's device class that obey its rule. In placement version 2, "
+                "-1 leaves one of them to placement",
      .fields = kSetFields,
      .example = R"({"pool": "volumes", "pg": 5, "daemons": [1, 2, 3]})",
      .apply_command = set_override,

@@ -1,19 +1,19 @@
 #include <algorithm>
 
 #include "map/copies.h"
+#include "map/pool_cleanup.h"
 #include "module/attributes.h"
 #include "module/commands/acting_sets.h"
 #include "module/commands/evidence_guard.h"
 #include "module/commands/feature.h"
 #include "module/commands/pg_load.h"
+#include "module/commands/pool_placement.h"
 #include "module/commands/table.h"
 #include "module/host_summary.h"
-#include "module/invariants.h"
+#include "module/pool_cleanup.h"
 
 namespace clustermap::module {
 namespace {
-
-constexpr size_t kMaxRevokedGrantCount = 5000;
 
 // Half the replicas, rounded up, or one shard more than decoding needs if that leaves room for a failure.
 uint32_t compute_default_min_size(const fb::PoolT& pool) {
@@ -50,7 +50,7 @@ fb::PoolT make_pool(const JsonValue& fields) {
   }
   pool.size = fields.get_number("size", pool.erasure_k + pool.erasure_m);
   pool.min_size = fields.get_number("min_size", compute_default_min_size(pool));
-  pool.failure_domain = static_cast<fb::FailureDomain>(fields.get_number("failure_domain"));
+  set_pool_rule(pool, fields);
   pool.device_class = fields.get_text("device_class");
 #ifdef CLUSTERMAP_NEXT
   // A new optional field, and a changed default.
@@ -65,7 +65,9 @@ Status validate_creation(const JsonValue& fields) {
   if (fields.has_member("size") == fields.has_member("erasure")) {
     return make_error(kInvalidArgument, "size", "exactly one of size and erasure is required");
   }
-  return check_min_size(make_pool(fields), kInvalidArgument);
+  const fb::PoolT pool = make_pool(fields);
+  RETURN_IF_ERROR(check_pool_rule(pool, kInvalidArgument));
+  return check_min_size(pool, kInvalidArgument);
 }
 
 // An explicit id recreates a pool that a restore lost.
@@ -76,6 +78,9 @@ Status check_reused_id(const HostRecords& records, const Command& command, PoolI
   if (id > last_pool_id) {
     return make_error(kFailedPrecondition, "id", "no pool can have had id ", id, "; omit id to create a new pool");
   }
+  if (records.find_record(map::make_pool_cleanup_key(id)))
+    return make_error(kFailedPrecondition, "id", "the overrides and grants of the pool with id ", id,
+                      " are still being deleted");
   const std::string id_text = map::format_key_number(id);
   const auto range_key = records.seek_key(map::kLostPoolIdsPrefix, concatenate_text(map::kLostPoolIdsPrefix, id_text));
   if (range_key && *records.find_record(*range_key) <= id_text) return {};
@@ -94,20 +99,22 @@ Status create_pool(Transaction& transaction, const Command& command) {
   pool.id = command.fields.get_number("id", totals.last_pool_id + 1);
   if (pool.id == 0) return make_error(kLimitExceeded, "name", "every pool id has been used");
   if (!command.fields.has_member("failure_domain") && pool.size > 1 &&
-      count_racks(transaction, pool.device_class, pool.size).rack_count == pool.size) {
+      count_racks(transaction, pool).rack_count == pool.size) {
     pool.failure_domain = fb::FailureDomain::Rack;
   }
   if (command.fields.has_member("id")) RETURN_IF_ERROR(check_reused_id(transaction, command, totals.last_pool_id));
+  RETURN_IF_ERROR(check_site_names(command));
+  RETURN_IF_ERROR(select_placement_version(transaction, command, pool));
   RETURN_IF_ERROR(transaction.put_record(map::make_pool_key(pool.id), pool));
   return check_pg_load(transaction, command, pool);
 }
 
-Status resize_pool(Transaction& transaction, const Command& command, fb::PoolT& pool) {
+Status resize_pool(const Command& command, fb::PoolT& pool) {
   if (pool.erasure_k > 0) return make_error(kFailedPrecondition, "size", "the size of an erasure pool cannot change");
   const bool has_default_min_size = pool.min_size == compute_default_min_size(pool);
   pool.size = command.fields.get_number("size");
   pool.min_size = has_default_min_size ? compute_default_min_size(pool) : std::min(pool.min_size, pool.size);
-  return transaction.delete_records(map::make_override_prefix(pool.id));
+  return {};
 }
 
 // Applies the fields pg_count and placement_pg_count. Without the second, new PGs stay on their parent's daemons.
@@ -142,6 +149,21 @@ Status advance_split(Transaction& transaction, const Command& command) {
   return transaction.put_record(map::make_pool_key(pool->id), *pool);
 }
 
+Status release_pool_pgs(Transaction& transaction, const Command& command) {
+  const auto previous = load_pool(transaction, command);
+  RETURN_IF_ERROR(previous);
+  fb::PoolT pool = *previous;
+  RETURN_IF_ERROR(convert_pool(transaction, command, *previous, pool));
+  RETURN_IF_ERROR(transaction.put_record(map::make_pool_key(pool.id), pool));
+  return clean_up_pool(transaction, pool.id, pool.pinned_pg_count);
+}
+
+Status continue_cleanup(Transaction& transaction, const Command& command) {
+  const PoolId id = command.fields.get_number("id");
+  RETURN_IF_ERROR(check_record_version<fb::PoolCleanup>(transaction, command, map::make_pool_cleanup_key(id)));
+  return continue_pool_cleanup(transaction, id);
+}
+
 Status set_pool_full(Transaction& transaction, const Command& command) {
   auto pool = load_pool(transaction, command);
   RETURN_IF_ERROR(pool);
@@ -150,7 +172,9 @@ Status set_pool_full(Transaction& transaction, const Command& command) {
 }
 
 bool has_constraint_field(const JsonValue& fields) {
-  return fields.has_member("failure_domain") || fields.has_member("device_class");
+  constexpr std::string_view kNames[] = {"failure_domain",  "device_class",      "sites",
+                                         "copies_per_site", "placement_version", "pinned_pg_count"};
+  return std::ranges::any_of(kNames, [&](std::string_view name) { return fields.has_member(name); });
 }
 
 Status update_pool(Transaction& transaction, const Command& command) {
@@ -158,7 +182,7 @@ Status update_pool(Transaction& transaction, const Command& command) {
   auto pool = load_pool(transaction, command);
   RETURN_IF_ERROR(pool);
   const fb::PoolT previous = *pool;
-  if (fields.get_number("size", pool->size) != pool->size) RETURN_IF_ERROR(resize_pool(transaction, command, *pool));
+  if (fields.get_number("size", pool->size) != pool->size) RETURN_IF_ERROR(resize_pool(command, *pool));
   pool->min_size = fields.get_number("min_size", pool->min_size);
   RETURN_IF_ERROR(check_min_size(*pool, kFailedPrecondition));
   RETURN_IF_ERROR(split_pool(transaction, command, *pool));
@@ -173,27 +197,20 @@ Status update_pool(Transaction& transaction, const Command& command) {
   pool->device_class = std::string(fields.get_text("device_class", pool->device_class));
   map::record_former_class(*pool, previous.device_class);
   if (pool->min_size > previous.min_size) require_up_daemons(transaction, command, pool->id);
-  if (const JsonValue* domain = fields.find_member("failure_domain"))
-    pool->failure_domain = static_cast<fb::FailureDomain>(domain->number);
+  set_pool_rule(*pool, fields);
+  RETURN_IF_ERROR(check_pool_rule(*pool, kFailedPrecondition));
+  if (pool->sites != previous.sites) RETURN_IF_ERROR(check_site_names(command));
+  RETURN_IF_ERROR(convert_pool(transaction, command, previous, *pool));
   RETURN_IF_ERROR(transaction.put_record(map::make_pool_key(pool->id), *pool));
   if (pool->pg_count > previous.pg_count || pool->size > previous.size || pool->device_class != previous.device_class) {
     RETURN_IF_ERROR(check_pg_load(transaction, command, *pool));
   }
-  return has_constraint_field(fields) ? delete_invalid_overrides(transaction, map::make_override_prefix(pool->id))
-                                      : Status();
+  return has_constraint_field(fields) || pool->size != previous.size ? clean_up_pool(transaction, pool->id) : Status();
 }
 
 Status validate_confirmation(const JsonValue& fields) {
   if (fields.get_text("confirm") == fields.get_text("name")) return {};
   return make_error(kInvalidArgument, "confirm", "confirm must equal the pool's name ", fields.get_text("name"));
-}
-
-Status revoke_grant(Transaction& transaction, std::string_view client_key, PoolId pool_id) {
-  const auto* record = map::find_decoded<fb::Client>(transaction, client_key);
-  if (record == nullptr) return {};
-  fb::ClientT client = map::unpack_record(*record);
-  std::erase_if(client.grants, [pool_id](const fb::Grant& grant) { return grant.pool_id() == pool_id; });
-  return transaction.put_record(client_key, client);
 }
 
 Status delete_pool(Transaction& transaction, const Command& command) {
@@ -203,41 +220,31 @@ Status delete_pool(Transaction& transaction, const Command& command) {
   if (transaction.seek_key(grant_prefix)) {
     RETURN_IF_ERROR(require_force(command, "name", "clients have grants for pool ", pool->name));
   }
-  if (transaction.count_keys(grant_prefix, kMaxRevokedGrantCount + 1) > kMaxRevokedGrantCount) {
-    return make_error(kLimitExceeded, "name", "pool ", pool->name, " has more than ", kMaxRevokedGrantCount,
-                      " grants; first repeat pool.revoke_grants, which removes that many at a time");
-  }
-  RETURN_IF_ERROR(visit_records(transaction, grant_prefix, [&](std::string_view client_key, std::string_view) {
-    return revoke_grant(transaction, client_key, pool->id);
-  }));
-  RETURN_IF_ERROR(transaction.delete_records(map::make_override_prefix(pool->id)));
   delete_acting_sets(transaction, pool->id);
   RETURN_IF_ERROR(transaction.delete_record(map::make_pool_key(pool->id)));
-  return delete_orphaned_attributes(transaction, make_pool_scope(pool->id));
+  RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_pool_scope(pool->id)));
+  return clean_up_pool(transaction, pool->id);
 }
 
 Status revoke_pool_grants(Transaction& transaction, const Command& command) {
   const auto pool = load_pool(transaction, command);
   RETURN_IF_ERROR(pool);
-  Status status = make_error(kNotFound, "name", "pool ", pool->name, " has no grants");
-  const size_t max_written_bytes = transaction.get_written_bytes() + kMaxWrittenBytes / 2;
-  size_t revoked_count = 0;
-  transaction.scan_records(make_grant_index_prefix(pool->id), {}, [&](std::string_view, std::string_view client_key) {
-    status = revoke_grant(transaction, client_key, pool->id);
-    return status && ++revoked_count < kMaxRevokedGrantCount && transaction.get_written_bytes() < max_written_bytes;
-  });
-  return status;
+  if (!transaction.seek_key(make_grant_index_prefix(pool->id)))
+    return make_error(kNotFound, "name", "pool ", pool->name, " has no grants");
+  return revoke_grants(transaction, pool->id);
 }
 
 void estimate_creation_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   constexpr size_t kMaxEstimatedReadCount = 16;
   const fb::PoolT pool = make_pool(fields);
   if (!pool.device_class.empty()) estimate_class_load_fuel(records, uint64_t{pool.pg_count} * pool.size, estimate);
+  // The feature, the default version and the sites.
+  estimate.add_references(4 + pool.sites.size());
   if (fields.has_member("failure_domain")) return;
   // An earlier command of a batch may add hosts.
   estimate.add_unknown_batch_records();
   if (estimate.is_saturated()) return;
-  const size_t read_count = count_racks(records, pool.device_class, pool.size, kMaxEstimatedReadCount).read_count;
+  const size_t read_count = count_racks(records, pool, kMaxEstimatedReadCount).read_count;
   read_count < kMaxEstimatedReadCount ? estimate.add_references(2 * read_count) : estimate.add_unknown_records();
 }
 
@@ -264,6 +271,10 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   if (is_update) return;
   estimate.add_records(make_grant_index_prefix(pool_id));
   estimate.add_records(map::make_attribute_key(make_pool_scope(pool_id)));
+}
+
+void estimate_cleanup_fuel(const RecordReader&, const JsonValue&, FuelEstimate& estimate) {
+  estimate.add_unknown_records();
 }
 
 #ifdef CLUSTERMAP_NEXT
@@ -295,6 +306,9 @@ constexpr Field kPoolCreateFields[] = {
      "Separates the replicas (default: rack if the class has daemons in `size` racks, otherwise host)", kOptional},
     {"device_class", kName, "Use only daemons of this class (default: every class)", kOptional},
     kQuotaField,
+    kSitesField,
+    kCopiesPerSiteField,
+    kPlacementVersionField,
 #ifdef CLUSTERMAP_NEXT
     {"quota_tib", kInteger<0, 1000>, {}, kOptional},
 #endif
@@ -310,8 +324,14 @@ constexpr Field kUpdateFields[] = {
     {"failure_domain", map::kFailureDomainChoice, "The new failure domain", kOptional},
     {"device_class", kNameOrEmpty, "The new device class; empty for every class", kOptional},
     {"new_name", kName, "The new pool name", kOptional},
+    kSitesField,
+    kCopiesPerSiteField,
+    kPlacementVersionField,
+    {"pinned_pg_count", kInteger<0, kMaxPgCount>, "Release the pinned PGs from this number on now", kOptional},
 };
 constexpr Field kAdvanceSplitFields[] = {kPoolName, {"placement_pg_count", kInteger<1, kMaxPgCount>, "The new value"}};
+constexpr Field kReleaseFields[] = {kPoolName, {"pinned_pg_count", kInteger<0, kMaxPgCount>, "The new value"}};
+constexpr Field kCleanupFields[] = {{"id", kInteger<1, UINT32_MAX>, "The pool id"}};
 constexpr Field kConfirmedFields[] = {kPoolName, {"confirm", kName, "The pool name again"}};
 
 constexpr Field kFullPoolFields[] = {{"name", kName, "The pool"}, {"full", kBoolean, "Whether it is full"}};
@@ -331,8 +351,9 @@ constexpr CommandType kPoolTypes[] = {
     {.name = "pool.update",
      .role = Role::kOperator,
      .summary = "Change or rename a pool",
-     .details = "A higher `pg_count` starts a [split](peering.md#splits). A new `size` deletes the pool's overrides, "
-                "and a new `failure_domain` or `device_class` those that violate it. A default `min_size` follows "
+     .details = "A higher `pg_count` starts a [split](peering.md#splits), and a higher `placement_version` a "
+                "[conversion](placement.md#versions). A new `size` deletes the pool's overrides, "
+                "and a new rule or `device_class` those that violate it. A default `min_size` follows "
                 "`size`, and any other is capped at it. An erasure pool has the fixed size `k + m`. "
                 "A rename keeps grants and overrides",
      .fields = kUpdateFields,
@@ -345,6 +366,18 @@ constexpr CommandType kPoolTypes[] = {
      .summary = "Take the next step of a split",
      .fields = kAdvanceSplitFields,
      .apply_command = advance_split},
+    {.name = "pool.release_pgs",
+     .role = Role::kController,
+     .summary = "Take the next step of a conversion",
+     .fields = kReleaseFields,
+     .apply_command = release_pool_pgs,
+     .estimate_fuel = estimate_cleanup_fuel},
+    {.name = "pool.clean_up",
+     .role = Role::kController,
+     .summary = "Delete more of the overrides and grants that a command has made obsolete",
+     .fields = kCleanupFields,
+     .apply_command = continue_cleanup,
+     .estimate_fuel = estimate_cleanup_fuel},
     {.name = "pool.set_full",
      .role = Role::kController,
      .summary = "Record whether a pool has reached its quota",
@@ -353,7 +386,8 @@ constexpr CommandType kPoolTypes[] = {
     {.name = "pool.delete",
      .role = Role::kAdmin,
      .summary = "Delete a pool, its overrides, its attributes and its grants",
-     .details = "The clients remain",
+     .details = "The clients remain. If there are thousands of overrides or grants, the controller deletes the rest "
+                "afterwards",
      .consequence = "permanently deletes the pool, its overrides and its grants",
      .fields = kConfirmedFields,
      .example = R"({"name": "volumes", "confirm": "volumes"})",
@@ -363,7 +397,7 @@ constexpr CommandType kPoolTypes[] = {
     {.name = "pool.revoke_grants",
      .role = Role::kAdmin,
      .summary = "Remove up to 5,000 of a pool's grants",
-     .details = "`pool.delete` takes at most that many, so repeat this first for a pool with more",
+     .details = "Repeat it to end all access to a pool before its deletion",
      .consequence = "ends the access of up to 5,000 clients to the pool",
      .fields = kConfirmedFields,
      .example = R"({"name": "volumes", "confirm": "volumes"})",

@@ -4,6 +4,7 @@
 #include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
+#include "module/pool_cleanup.h"
 
 namespace clustermap::module {
 namespace {
@@ -51,7 +52,9 @@ Status move_rack(Transaction& transaction, const Command& command) {
     return store_daemon(transaction, daemon);
   };
   RETURN_IF_ERROR(visit_decoded<fb::Daemon>(transaction, make_rack_index_prefix(rack), move_daemon));
-  return previous ? delete_vacated_scopes(transaction, *previous) : Status();
+  if (!previous || previous->site == site) return {};
+  RETURN_IF_ERROR(delete_vacated_scopes(transaction, *previous));
+  return clean_up_site_overrides(transaction);
 }
 
 constexpr Field kRackMoveFields[] = {{"rack", kName, "The rack name"},
@@ -62,7 +65,7 @@ constexpr CommandType kRackTypes[] = {
      .role = Role::kOperator,
      .summary = "Put a rack in a site",
      .details = "The rack needs a daemon, a relay or an agent, and keeps its site without them. `/v1/racks` gives its "
-                "`version`",
+                "`version`. Deletes each override that then breaks its pool's rule",
      .fields = kRackMoveFields,
      .example = R"({"rack": "rack1", "site": "east"})",
      .apply_command = move_rack,

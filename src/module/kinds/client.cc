@@ -1,4 +1,5 @@
 #include "map/access.h"
+#include "map/pool_cleanup.h"
 #include "module/kinds/record_kind.h"
 #include "module/queries/lists.h"
 
@@ -38,7 +39,8 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
     previous_pool_id = grant->pool_id();
   }
   for (const PoolId pool_id : subtract_grants(client, previous)) {
-    REQUIRE(records.find_record(map::make_pool_key(pool_id)));
+    REQUIRE(records.find_record(map::make_pool_key(pool_id)) ||
+            records.find_record(map::make_pool_cleanup_key(pool_id)));
   }
   return {};
 }

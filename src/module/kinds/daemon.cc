@@ -49,7 +49,8 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   REQUIRE(to_view(daemon.site()) == map::find_rack_site(records, rack));
   // No reader needs an override to obey a rule about sites.
   if (previous == nullptr || has_same_location(daemon, *previous, /*compares_site=*/false)) return {};
-  return check_overrides(records, make_override_index_prefix(daemon.id()));
+  return visit_override_pools(
+      daemon.id(), [&](PoolId pool_id, std::string_view prefix) { return check_overrides(records, pool_id, prefix); });
 }
 
 Status check_deletion(const HostRecords& records, const fb::Daemon& daemon) {

@@ -1,4 +1,5 @@
 #include "map/placement.h"
+#include "map/pool_cleanup.h"
 #include "module/invariants.h"
 #include "module/kinds/record_kind.h"
 #include "module/queries/lists.h"
@@ -6,17 +7,40 @@
 namespace clustermap::module {
 namespace {
 
-Status check_record(const HostRecords& records, std::string_view key, const fb::Override& entry, const fb::Override*) {
+// Whether `entry` is `previous` without some of its daemons.
+bool has_only_lost_daemons(const fb::Override& entry, const fb::Override& previous) {
+  const auto is_kept_or_lost = [](DaemonId id, DaemonId previous_id) {
+    return id == previous_id || id == map::kNoDaemon;
+  };
+  return std::equal(entry.daemons()->begin(), entry.daemons()->end(), previous.daemons()->begin(),
+                    previous.daemons()->end(), is_kept_or_lost);
+}
+
+Status check_record(const HostRecords& records, std::string_view key, const fb::Override& entry,
+                    const fb::Override* previous) {
   REQUIRE(key == map::make_override_key(entry.pool_id(), entry.pg()));
-  RETURN_IF_ERROR(check_override(records, entry));
-  const auto& pool = *map::find_decoded<fb::Pool>(records, map::make_pool_key(entry.pool_id()));
-  RETURN_IF_ERROR(map::locate_pg(records, map::Topology(to_view(pool.device_class())), pool, entry.pg()));
+  const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(entry.pool_id()));
+  if (pool == nullptr) {
+    REQUIRE(records.find_record(map::make_pool_cleanup_key(entry.pool_id())));
+    return {};
+  }
+  if (has_strict_overrides(records, pool->id())) {
+    RETURN_IF_ERROR(check_override(records, *pool, entry.pg(), {entry.daemons()->data(), entry.daemons()->size()}));
+  } else if (previous != nullptr && has_only_lost_daemons(entry, *previous)) {
+    return {};
+  }
+  RETURN_IF_ERROR(map::locate_pg(records, map::Topology(to_view(pool->device_class())), *pool, entry.pg()));
   return {};
 }
 
-void append_index_keys(std::vector<std::string>& keys, const fb::Override& entry, const fb::Override*) {
+void append_index_keys(std::vector<std::string>& keys, const fb::Override& entry, const fb::Override* other) {
   const std::string pg = concatenate_text(map::format_key_number(entry.pool_id()), map::format_key_number(entry.pg()));
-  for (const DaemonId id : *entry.daemons()) keys.push_back(make_override_index_prefix(id) + pg);
+  for (const DaemonId id : *entry.daemons()) {
+    if (id == map::kNoDaemon ||
+        (other != nullptr && std::count(other->daemons()->begin(), other->daemons()->end(), id) > 0))
+      continue;
+    keys.push_back(make_override_index_prefix(id) + pg);
+  }
 }
 
 Status list_overrides(const Query& query) {

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "map/placement.h"
+#include "map/pool_cleanup.h"
 #include "module/attributes.h"
 #include "module/invariants.h"
 #include "module/kinds/record_kind.h"
@@ -30,25 +31,32 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   REQUIRE(map::is_valid_name(to_view(pool.name())));
   REQUIRE(pool.pg_count() >= 1 && pool.pg_count() <= kMaxPgCount);
   REQUIRE(pool.placement_pg_count() < pool.pg_count());
+  REQUIRE(pool.pinned_pg_count() <= map::get_placement_pg_count(pool));
+  REQUIRE(pool.placement_version() > 1 || (!map::has_site_rule(pool) && pool.pinned_pg_count() == 0));
+  REQUIRE(pool.placement_version() == 1 || is_feature_required(records, Feature::kPlacementV2));
+  REQUIRE(flatbuffers::VectorLength(pool.sites()) <= map::kMaxPoolSiteCount);
   REQUIRE(pool.min_size() >= std::max(pool.erasure_k(), 1U) && pool.min_size() <= pool.size());
   REQUIRE(pool.erasure_m() == (pool.erasure_k() == 0 ? 0 : pool.size() - pool.erasure_k()));
   const fb::Pool* indexed_pool = find_pool(records, to_view(pool.name()));
   REQUIRE(indexed_pool != nullptr && indexed_pool->id() == pool.id());
   if (previous != nullptr) {
     REQUIRE(pool.pg_count() >= previous->pg_count());
-    REQUIRE(pool.size() == previous->size() || !records.seek_key(map::make_override_prefix(pool.id())));
-    if (!has_same_constraints(pool, *previous))
-      RETURN_IF_ERROR(check_overrides(records, map::make_override_prefix(pool.id())));
+    if (pool.size() != previous->size() || !has_same_constraints(pool, *previous))
+      RETURN_IF_ERROR(check_overrides(records, pool.id(), map::make_override_prefix(pool.id())));
   }
   return sample_pool_placement(records, pool);
 }
 
-Status check_deletion(const HostRecords& records, const fb::Pool& pool) {
-  REQUIRE(!records.seek_key(map::make_override_prefix(pool.id())));
-  REQUIRE(!records.seek_key(map::make_attribute_key(make_pool_scope(pool.id()))));
-  REQUIRE(!records.seek_key(make_grant_index_prefix(pool.id())));
-  REQUIRE(!records.seek_key(map::make_acting_group_prefix(pool.id())));
+Status check_no_orphans(const HostRecords& records, PoolId deleted_pool_id) {
+  REQUIRE(!records.seek_key(map::make_override_prefix(deleted_pool_id)));
+  REQUIRE(!records.seek_key(make_grant_index_prefix(deleted_pool_id)));
   return {};
+}
+
+Status check_deletion(const HostRecords& records, const fb::Pool& pool) {
+  REQUIRE(!records.seek_key(map::make_attribute_key(make_pool_scope(pool.id()))));
+  REQUIRE(!records.seek_key(map::make_acting_group_prefix(pool.id())));
+  return records.find_record(map::make_pool_cleanup_key(pool.id())) ? Status() : check_no_orphans(records, pool.id());
 }
 
 void append_index_keys(std::vector<std::string>& keys, const fb::Pool& pool, const fb::Pool* other) {
@@ -81,8 +89,22 @@ constexpr RecordRules<fb::Pool> kPoolRules{.prefix = map::kPoolPrefix,
                                            .add_to_totals = add_to_totals,
                                            .routes = kPoolRoutes};
 
+Status check_record(const HostRecords&, std::string_view key, const fb::PoolCleanup& cleanup, const fb::PoolCleanup*) {
+  REQUIRE(key == map::make_pool_cleanup_key(cleanup.pool_id()));
+  return {};
+}
+
+Status check_deletion(const HostRecords& records, const fb::PoolCleanup& cleanup) {
+  return records.find_record(map::make_pool_key(cleanup.pool_id())) ? Status()
+                                                                    : check_no_orphans(records, cleanup.pool_id());
+}
+
+constexpr RecordRules<fb::PoolCleanup> kPoolCleanupRules{
+    .prefix = map::kPoolCleanupPrefix, .check_record = check_record, .check_deletion = check_deletion};
+
 }  // namespace
 
+const RecordKind kPoolCleanupKind = make_record_kind<fb::PoolCleanup, kPoolCleanupRules>();
 const RecordKind kPoolKind = make_record_kind<fb::Pool, kPoolRules>();
 
 }  // namespace clustermap::module

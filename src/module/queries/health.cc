@@ -1,4 +1,5 @@
 // Warnings about the map. The gateway polls them, so they come from counters and indexes, not from a daemon scan.
+#include "map/placement_rule.h"
 #include "module/capacity.h"
 #include "module/failure_domains.h"
 #include "module/queries/query.h"
@@ -16,14 +17,41 @@ void write_warning(map::JsonWriter& writer, std::string_view code, std::string_v
   writer.end_object();
 }
 
+bool has_several_sites() {
+  auto key = HostRecords::seek_key(kSiteIndexPrefix);
+  if (!key) return false;
+  key->resize(key->rfind('/'));
+  return HostRecords::seek_key(kSiteIndexPrefix, *key + static_cast<char>('/' + 1)).has_value();
+}
+
+// A pool that its operator has confined to one site is not meant to survive that site.
+void write_site_loss_warning(const Query& query, DomainCounter& counter, const fb::Pool& pool) {
+  if (flatbuffers::VectorLength(pool.sites()) == 1) return;
+  const size_t copy_count = counter.count_domains(pool);
+  for (const auto& [site, site_copy_count] : counter.count_site_domains(pool)) {
+    const size_t remaining_count = copy_count - std::min(copy_count, site_copy_count);
+    if (site.empty() || remaining_count >= pool.min_size()) continue;
+    write_warning(
+        query.writer, "pool_vulnerable_to_site_loss",
+        concatenate_text("pool ", map::to_view(pool.name()), " would not survive the loss of site ", site,
+                         ": a PG may keep only ", remaining_count, " replicas or shards, and min_size is ",
+                         pool.min_size()),
+        "set `--failure-domain site`, `--copies-per-site` or `--min-size` with `clustermapctl pool update`, or "
+        "confine the pool to one site with `--sites`");
+    return;
+  }
+}
+
 Status write_pool_warnings(const Query& query) {
   DomainCounter counter;
+  const bool has_sites = has_several_sites();
   return visit_decoded<fb::Pool>(query.records, map::kPoolPrefix, [&](std::string_view, const fb::Pool& pool) {
     if (const size_t domain_count = counter.count_domains(pool); domain_count < pool.size()) {
       write_warning(
           query.writer, "pool_unsatisfiable", describe_shortage(pool, domain_count),
           "add or mark in daemons in more failure domains, or lower the size with `clustermapctl pool update`");
     }
+    if (has_sites) write_site_loss_warning(query, counter, pool);
     return Status();
   });
 }

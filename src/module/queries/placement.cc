@@ -1,14 +1,17 @@
 #include "map/placement.h"
 
 #include <algorithm>
+#include <set>
 
+#include "map/block_draws.h"
+#include "module/capacity.h"
 #include "module/host_summary.h"
 #include "module/queries/query.h"
 
 namespace clustermap::module {
 namespace {
 
-// A topology in which a host is one placeholder daemon per device class until its daemons are loaded.
+// For version 1: a topology in which a host is one placeholder daemon per device class until its daemons are loaded.
 // A host's score depends on its total weight and can only rise when daemons are out. A placement that selects no
 // placeholder therefore equals the placement on the full topology.
 class LazyTopology {
@@ -85,6 +88,85 @@ class LazyTopology {
   std::vector<Placeholder> placeholders_;
 };
 
+// For version 2: a topology of the daemons that have a draw before a time limit. No other daemon can have a score below
+// that time divided by the greatest weight, so a full placement with lower scores equals that on the full topology.
+class DrawnTopology {
+ public:
+  DrawnTopology(const HostRecords& records, const fb::Pool& pool, uint32_t pg)
+      : records_(records), pool_(pool), pg_(pg), topology_(map::to_view(pool.device_class())) {}
+
+  Result<map::Placement> locate_pg() {
+    const uint32_t shard_count = map::get_draw_shard_count(pool_);
+    const auto max_weight = static_cast<double>(find_largest_weights(records_, [](auto) { return false; }).nominal);
+    // Enough for the first attempt if the weights are equal, and the pool can use every daemon.
+    int64_t time_limit =
+        map::DrawSequence::get_mean_interval(shard_count) * 8 / (read_totals(records_).daemon_count + 1) + 1;
+    const auto override_ids = map::find_override_ids(records_, pool_, pg_);
+    RETURN_IF_ERROR(override_ids);
+    for (const DaemonId id : override_ids_ = *override_ids) add_daemon(id);
+    list_blocks();
+    for (; time_limit <= map::DrawSequence::get_end_time(shard_count); time_limit *= 3) {
+      add_drawn_daemons(shard_count, time_limit);
+      auto placement = map::locate_pg(records_, topology_, pool_, pg_);
+      if (!placement || is_exact(*placement, map::compute_draw_score(time_limit, max_weight))) return placement;
+    }
+    return map::locate_pg(records_, map::Topology(records_, topology_.get_device_class()), pool_, pg_);
+  }
+
+ private:
+  static constexpr uint32_t kBlockSize = map::BlockTopologyView::kBlockSize;
+
+  void list_blocks() {
+    for (auto key = HostRecords::seek_key(map::kDaemonPrefix); key;) {
+      const uint32_t number = block_numbers_.emplace_back(map::parse_key_number(*key) / kBlockSize);
+      key =
+          HostRecords::seek_key(map::kDaemonPrefix, map::make_daemon_key(number * kBlockSize + kBlockSize - 1) + '\0');
+    }
+  }
+
+  void add_drawn_daemons(uint32_t shard_count, int64_t time_limit) {
+    const uint64_t seed = map::compute_pg_seed(pool_.id(), map::get_placement_pg(pool_, pg_));
+    for (const uint32_t number : block_numbers_) {
+      map::DrawSequence sequence(seed, map::BlockTopologyView::hash_block(number), shard_count);
+      while (sequence.get_next_time() < time_limit) {
+        const map::Draw draw = sequence.take_draw();
+        const DaemonId id = number * kBlockSize + draw.offset;
+        first_times_.try_emplace({id, draw.shard}, draw.time);
+        add_daemon(id);
+      }
+    }
+  }
+
+  void add_daemon(DaemonId id) {
+    if (!added_ids_.insert(id).second) return;
+    const HostRecords::ReadScope scope(records_);
+    topology_.update_daemon(nullptr, map::find_decoded<fb::Daemon>(records_, map::make_daemon_key(id)));
+  }
+
+  bool is_exact(const map::Placement& placement, double score_limit) const {
+    const map::BlockTopologyView& blocks = map::TopologyViews(topology_).blocks;
+    for (uint32_t index = 0; index < pool_.size(); ++index) {
+      if (index >= placement.daemons.size() || !placement.daemons[index]) return false;
+      const DaemonId id = *placement.daemons[index];
+      if (index < override_ids_.size() && override_ids_[index] == id) continue;
+      const auto time = first_times_.find({id, pool_.erasure_k() > 0 ? index : 0});
+      if (time == first_times_.end() ||
+          map::compute_draw_score(time->second, blocks.find_daemon(id)->weight) >= score_limit)
+        return false;
+    }
+    return true;
+  }
+
+  const HostRecords& records_;
+  const fb::Pool& pool_;
+  uint32_t pg_;
+  map::Topology topology_;
+  std::span<const uint32_t> override_ids_;
+  std::vector<uint32_t> block_numbers_;
+  std::set<DaemonId> added_ids_;
+  std::map<std::pair<DaemonId, uint32_t>, int64_t> first_times_;  // By daemon and shard.
+};
+
 void write_daemon_list(map::JsonWriter& writer, std::string_view key, const map::DaemonList& daemons) {
   writer.write_key(key).begin_array();
   for (const auto& id : daemons) writer.write_value(id);
@@ -104,7 +186,9 @@ Status read_placement(const Query& query) {
   if (pg >= pool.pg_count()) {
     return make_error(kInvalidParameter, "pg", "pg must be less than the pool's pg_count ", pool.pg_count());
   }
-  const auto placement = LazyTopology(query.records, map::to_view(pool.device_class())).locate_pg(pool, pg);
+  const auto placement = map::uses_version_1(pool, pg)
+                             ? LazyTopology(query.records, map::to_view(pool.device_class())).locate_pg(pool, pg)
+                             : DrawnTopology(query.records, pool, pg).locate_pg();
   RETURN_IF_ERROR(placement);
   query.writer.write_field("pool", map::to_view(pool.name()));
   query.writer.write_field("pg", pg);

@@ -146,6 +146,10 @@ def test_first_command_after_a_leader_change_is_applied(fleet):
     assert get_outcome(fleet.followers[0].send_command(make_command("mark_down", 0))) == "applied"
 
 
+def list_required_features(fleet):
+    return [item["feature"] for item in fleet.leader.get("/v1/features?consistency=linearizable").json["items"]]
+
+
 @pytest.fixture
 def old_subscribers(fleet):
     """Daemon 12 is the only one without features, and a client without them is connected."""
@@ -176,7 +180,7 @@ def test_assignment_that_is_retried_during_the_last_old_daemons_stop_checks_the_
         wait_until(lambda: outcomes.count("failed_precondition") >= 16, "the rejections")
         fleet.cluster.apply_command(make_command("mark_down", 12, force=True))
     assert not any(task.exception() for task in tasks) and "applied" not in outcomes
-    assert fleet.leader.get("/v1/features?consistency=linearizable").json["items"] == []
+    assert list_required_features(fleet) == ["placement_v2"]
 
 
 def test_first_split_on_a_lagging_member_checks_the_subscribers(fleet, old_subscribers):
@@ -188,4 +192,4 @@ def test_first_split_on_a_lagging_member_checks_the_subscribers(fleet, old_subsc
             # Lets the dry run see the old records. A slower one only makes the test less sensitive.
             time.sleep(0.2)
     assert get_outcome(response.result()) != "applied"
-    assert fleet.leader.get("/v1/features?consistency=linearizable").json["items"] == []
+    assert list_required_features(fleet) == ["placement_v2"]

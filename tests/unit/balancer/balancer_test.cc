@@ -140,6 +140,27 @@ TEST_F(BalancerTest, ReachesEveryShareInRandomClustersWhereNoRackHasOverAThirdOf
   }
 }
 
+TEST_F(BalancerTest, ObeysTheRuleAboutSitesAndEvensOutEachSite) {
+  // Site 0 has half of the weight, but only one copy of each PG.
+  add_daemons(96, [](fb::DaemonT& daemon) { daemon.site = std::to_string(daemon.id / 24 % 3); });
+  fb::PoolT pool = test::make_pool(1, 1536, 3);
+  pool.placement_version = 2;
+  pool.copies_per_site = 1;
+  add_pool(pool);
+  EXPECT_GT(apply_steps(0.05), 0);
+  std::map<DaemonId, int> counts;
+  for (const auto& [key, ids] : list_placements()) {
+    std::set<std::string> sites;
+    for (const auto id : ids) {
+      sites.insert(daemons.at(*id).site);
+      ++counts[*id];
+    }
+    EXPECT_EQ(sites.size(), 3);
+  }
+  for (const auto& [id, count] : counts) EXPECT_NEAR(count, daemons.at(id).site == "0" ? 32 : 64, 1) << id;
+  EXPECT_LE(plan_balance(records, 1)->deviation, 1.001);
+}
+
 TEST_F(BalancerTest, MovesOneCopyOfAPgWhileOtherPgsCanMove) {
   add_daemons(160);
   add_pool(test::make_pool(1, 4096, 3));

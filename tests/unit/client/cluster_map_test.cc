@@ -18,6 +18,7 @@ using namespace test;
 void write_random_changes(EpochBuilder& builder, std::mt19937& random) {
   const auto draw_class = [&] { return std::string(random() % 3, 'c'); };
   fb::DaemonT daemon = make_daemon(random() % 60, 3, 2);
+  daemon.id = daemon.id % 20 * 9 + daemon.id / 20 * 3000;  // In several blocks and pages.
   daemon.device_class = draw_class();
   daemon.up = random() % 3 > 0;
   daemon.is_in = random() % 3 > 0;
@@ -28,6 +29,7 @@ void write_random_changes(EpochBuilder& builder, std::mt19937& random) {
     fb::PoolT pool = make_pool(id, 64, 3, id - 1);
     pool.name = std::to_string((id + rotation) % 3);
     pool.device_class = draw_class();
+    pool.placement_version = 1 + random() % 2;
     builder.write_record(make_key(pool), random() % 5 > 0 ? std::optional(map::encode_record(pool)) : std::nullopt);
   }
 }

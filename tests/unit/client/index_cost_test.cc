@@ -62,7 +62,8 @@ TEST(IndexCostTest, AThousandNewDeviceClassesCostAboutOnePassOverTheDaemons) {
   epoch = builder.seal_delta();
   const double pools_seconds = measure_cpu_seconds(map, epoch);
   map = advance_map(map, epoch);
-  EXPECT_EQ(get_topology(map.get_state().contents.records, "class7").get_daemon_count(), kDaemonCount / kClassCount);
+  EXPECT_EQ(get_topology(map.get_state().contents.records, "class7").hosts.get_daemon_count(),
+            kDaemonCount / kClassCount);
 
   for (DaemonId id = 0; id < kClassCount; ++id) put_daemon(builder, id, id + 1);
   const double moves_seconds = measure_cpu_seconds(map, builder.seal_delta());
@@ -150,14 +151,14 @@ TEST(IndexCostTest, PlacementIsTheSameWhileBucketsAreSplit) {
     map = advance_map(map, builder.seal_delta());
 
     const RecordSet& records = map.get_state().contents.records;
-    const map::TopologyView& topology = get_topology(records, "");
+    const map::TopologyView& topology = get_topology(records, "").hosts;
     const map::Topology expected(records, "");
     bucket_counts.insert(topology.get_bucket_count());
     ASSERT_EQ(topology.get_host_count(), expected.get_host_count());
     ASSERT_EQ(list_daemons(topology), list_daemons(expected));
     const fb::Pool& pool = *map::find_decoded<fb::Pool>(records, map::make_pool_key(1));
     for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) {
-      ASSERT_EQ(map::locate_pg(records, topology, pool, pg)->daemons,
+      ASSERT_EQ(map::locate_pg(records, get_topology(records, ""), pool, pg)->daemons,
                 map::locate_pg(records, expected, pool, pg)->daemons);
     }
   }

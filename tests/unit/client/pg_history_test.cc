@@ -129,7 +129,7 @@ TEST_F(PgHistoryTest, DaemonPgsAreKeptIfAPoolCannotBePlaced) {
   create_small_cluster();
   DaemonPgs pgs(0);
   pgs.update_map(map);
-  pools[1].placement_version = 2;
+  pools[1].placement_version = map::kLatestPlacementVersion + 1;
   put_pool(pools[1]);
   seal_epoch();
   for (int attempt = 0; attempt < 2; ++attempt) {
@@ -160,6 +160,7 @@ class RandomPgHistoryTest : public PgHistoryTest, public testing::WithParamInter
   fb::DaemonT make_daemon(DaemonId id) {
     fb::DaemonT daemon = test::make_daemon(id, daemons_per_host, 4);
     daemon.device_class = id % 3 == 2 ? "hdd" : "ssd";
+    daemon.site = "site" + std::to_string(id / daemons_per_host / 4 % 3);
     return daemon;
   }
 
@@ -168,7 +169,16 @@ class RandomPgHistoryTest : public PgHistoryTest, public testing::WithParamInter
     fb::PoolT pool = test::make_pool(++last_pool_id, 100 + draw_number(100), 3 + draw_number(2), is_erasure ? 2 : 0);
     pool.failure_domain = draw_number(2) == 0 ? fb::FailureDomain::Host : fb::FailureDomain::Rack;
     pool.device_class = draw_number(2) == 0 ? "" : "ssd";
+    if (has_version_2_pools) convert_pool(pool);
     put_pool(pool);
+  }
+
+  void convert_pool(fb::PoolT& pool) {
+    pool.placement_version = 2;
+    pool.pinned_pg_count = draw_number(2) * 60;
+    pool.pinned_failure_domain = pool.failure_domain;
+    pool.copies_per_site = draw_number(3);
+    if (draw_number(3) == 0) pool.sites = {"site0", "site1"};
   }
 
   void change_daemon() {
@@ -197,6 +207,7 @@ class RandomPgHistoryTest : public PgHistoryTest, public testing::WithParamInter
         for (auto& [other_id, other] : daemons) {
           if (other.host != daemon.host) continue;
           other.rack = "rack" + std::to_string(map.get_epoch() % 7);
+          other.site = "site" + std::to_string(map.get_epoch() % 7 % 3);
           builder.put_object(other);
         }
         return;
@@ -215,6 +226,7 @@ class RandomPgHistoryTest : public PgHistoryTest, public testing::WithParamInter
         pool.pg_count = std::min(pool.pg_count + draw_number(250), 600U);
         return put_pool(pool);
       case 1:
+        pool.pinned_pg_count /= 2;
         if (pool.placement_pg_count > 0)
           pool.placement_pg_count = std::min(pool.placement_pg_count + 20, pool.pg_count);
         return put_pool(pool);
@@ -250,8 +262,10 @@ class RandomPgHistoryTest : public PgHistoryTest, public testing::WithParamInter
   }
 
   std::mt19937 random{GetParam()};
+  const bool has_version_2_pools = GetParam() >= 6;
   const uint32_t daemons_per_host = 1 + GetParam() % 3 * 2;
-  const uint32_t daemon_count = daemons_per_host * (GetParam() % 2 == 0 ? 48 : 12);
+  // Version 2 excludes PGs only among hundreds of daemons.
+  const uint32_t daemon_count = daemons_per_host * (GetParam() % 2 == 0 ? 48 : 12) * (has_version_2_pools ? 5 : 1);
   PoolId last_pool_id = 0;
 };
 
@@ -309,7 +323,7 @@ TEST_P(RandomPgHistoryTest, DaemonPgsEqualTheFullComputation) {
   EXPECT_GT(change_count, 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomPgHistoryTest, testing::Range(0U, 6U));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomPgHistoryTest, testing::Range(0U, 12U));
 
 TEST(QuarantinedIntervalsTest, ContinueThroughAWithheldEpochUnlessADaemonHasConfirmedIt) {
   for (const bool is_confirmed : {false, true}) {

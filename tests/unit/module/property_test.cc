@@ -48,13 +48,23 @@ void check_references(TestMap& map) {
   }
   for (const json page = map.run_query("/v1/overrides"); const json& entry : page["items"]) {
     const json& pool = pools.at(entry["pool"]);
-    std::set<json> domains;
-    for (const json& id : entry["daemons"])
-      domains.insert(daemons.at(id).at(pool["failure_domain"].get<std::string>()));
-    for (const json& id : entry["daemons"])
-      RC_ASSERT(pool["device_class"].is_null() || pool["device_class"] == daemons.at(id).at("device_class"));
     RC_ASSERT(entry["pg"] < pool["pg_count"]);
-    RC_ASSERT(domains.size() == pool["size"].get<size_t>());
+    RC_ASSERT(entry["daemons"].size() == pool["size"].get<size_t>());
+    for (const json& id : entry["daemons"])
+      RC_ASSERT(daemons.contains(id) || (id == -1 && pool["placement_version"] == 2));
+    if (entry["pg"] < pool.value("pinned_pg_count", 0) ||
+        (pool.contains("pinned_pg_count") && pool.contains("placement_pg_count")))
+      continue;
+    // Version 2 applies the rule when it reads an override.
+    const std::string target =
+        fmt::format("/v1/placement?pool={}&pg={}", entry["pool"].get<std::string>(), entry["pg"].get<int>());
+    const json ids = pool["placement_version"] == 1 ? entry["daemons"] : map.run_query(target)["daemons"];
+    std::set<json> domains;
+    for (const json& id : ids) {
+      if (id.is_null()) continue;
+      RC_ASSERT(domains.insert(daemons.at(id).at(pool["failure_domain"].get<std::string>())).second);
+      RC_ASSERT(pool["device_class"].is_null() || pool["device_class"] == daemons.at(id).at("device_class"));
+    }
   }
 }
 

@@ -75,16 +75,16 @@ TEST(FuelTest, MapOfTenTimesTheReferenceSize) {
        },
        "limit_exceeded"},
       {[](uint32_t index) {
-         return json{{"type", "pool.update"}, {"name", fmt::format("pool-{}", index)}, {"size", 4}};
+         return json{{"type", "pool.update"}, {"name", fmt::format("pool-{}", index % 16)}, {"size", 4}};
        },
-       "limit_exceeded"},
+       ""},
       {[](uint32_t) { return make_pool_command("pool.revoke_grants", "pool-0"); }, "limit_exceeded"},
   };
   for (const auto& [make_element, full_batch_error] : factories) {
     EXPECT_EQ(admit_within_margin(map, generate_batch(1, make_element)), "");
     EXPECT_EQ(admit_within_margin(map, generate_batch(module::kMaxBatchSize, make_element)), full_batch_error);
   }
-  EXPECT_EQ(admit_within_margin(map, make_pool_command("pool.delete", "pool-0")), "limit_exceeded");
+  EXPECT_EQ(admit_within_margin(map, make_pool_command("pool.delete", "pool-0")), "");
 
   const CommandFactory guarded_factories[] = {
       [](uint32_t index) { return make_daemon_creation(50'000 + index, 50'000 + index, 0); },
@@ -124,7 +124,7 @@ TEST(FuelTest, ClientsWithTheMostGrantsAndKeys) {
     if (index == 10) EXPECT_EQ(admit_within_margin(map, make_pool_command("pool.delete", "0")), "");
   }
   EXPECT_EQ(admit_within_margin(map, {{"type", "client.revoke"}, {"name", grant["name"]}}), "");
-  EXPECT_EQ(admit_within_margin(map, make_pool_command("pool.delete", "0")), "limit_exceeded");
+  EXPECT_EQ(admit_within_margin(map, make_pool_command("pool.delete", "0")), "");
   EXPECT_EQ(apply_within_margin(map, make_pool_command("pool.revoke_grants", "0")), "");
   EXPECT_EQ(apply_within_margin(map, make_pool_command("pool.delete", "0")), "");
 }

@@ -48,6 +48,8 @@ bool is_exception(const json& type, std::string_view path, std::string_view valu
   if (path == "/instance_ids") return value == "[]";
   if (path == "/rack") return value == R"("")" && (type == "relay.add" || type == "agent.add");
   if (path == "/site" && type == "rack.move") return value == R"("")";
+  if (path == "/sites") return value == "[]";
+  if (path.starts_with("/daemons/") && type == "override.set") return value == "-1";
   if (path == "/key") return value == R"("a/b")";
   if (path == "/value") return is_unsigned || (value.starts_with('"') && value.size() < 100);
   if (path == "/rack" && type == "relay.add") return value == R"("")";

@@ -1,5 +1,5 @@
 #include "base/features.h"
-#include "controller/split_stepper.h"
+#include "controller/pool_stepper.h"
 #include "unit/peering/fixture.h"
 
 namespace clustermap::module_support {
@@ -31,7 +31,7 @@ class SplitTest : public PeeringTest {
         map.records, get_epoch(), [=](PoolId, EpochNumber epoch) { return epoch <= clean_epoch; }, now);
   }
 
-  controller::SplitStepper stepper;
+  controller::PoolStepper stepper;
 };
 
 TEST_F(SplitTest, NoObjectMovesOrChangesItsActingSet) {
@@ -84,6 +84,43 @@ TEST_F(SplitTest, StepsAreBoundedAndEndAtThePlacementOfAnImmediateSplit) {
   EXPECT_TRUE(list_steps(get_epoch()).empty());
 }
 
+TEST_F(SplitTest, AConversionReleasesPgsInBoundedStepsAndNamesThoseThatBreakTheRule) {
+  for (int rack = 0; rack < 6; ++rack) {
+    apply_operator_command(
+        {{"type", "rack.move"}, {"rack", fmt::format("rack-{}", rack)}, {"site", std::to_string(rack / 2)}});
+  }
+  const json conversion = make_pool_update({{"placement_version", 2}, {"failure_domain", "site"}});
+  EXPECT_EQ(preview_moved_count(conversion), 0);
+  apply_operator_command(conversion);
+  const auto count_violations = [](const ClusterMap& current_map) {
+    uint32_t count = 0;
+    for (uint32_t pg = 0; pg < 64; ++pg) {
+      std::set<uint32_t> sites;
+      for (const auto& id : current_map.locate_pg(kVolumes, pg).daemons) sites.insert(*id / 8);
+      count += sites.size() < 3;
+    }
+    return count;
+  };
+  while (get_item("/v1/pools/volumes").contains("pinned_pg_count")) {
+    const ClusterMap previous_map = get_map();
+    EXPECT_TRUE(list_steps(get_epoch() - 1).empty());
+    // The override of PG 0 breaks the rule until the last step.
+    EXPECT_THAT(stepper.list_warnings(now).at(0).message(),
+                testing::AllOf(testing::StartsWith(fmt::format("{} of the", count_violations(previous_map))),
+                               testing::HasSubstr("released: 0")));
+    const json step = json::parse(list_steps(get_epoch()).at(0));
+    const uint64_t previewed_count =
+        preview_moved_count(make_pool_update({{"pinned_pg_count", step["pinned_pg_count"]}}));
+    ASSERT_EQ(apply_json(step, kControllerPrincipal), "applied");
+    ++map.epoch;
+    EXPECT_EQ(count_moved_pgs(previous_map, get_map()), previewed_count);
+    EXPECT_LE(previewed_count, 64 / 20);
+  }
+  EXPECT_EQ(count_violations(get_map()), 0);
+  EXPECT_TRUE(list_steps(get_epoch()).empty());
+  EXPECT_TRUE(stepper.list_warnings(now).empty());
+}
+
 TEST_F(SplitTest, SmallPoolAdvancesByOnePg) {
   EXPECT_EQ(controller::compute_split_step(1, 2), 2);
   EXPECT_EQ(controller::compute_split_step(2, 1024), 3);
@@ -94,7 +131,7 @@ TEST_F(SplitTest, StalledSplitIsReported) {
   apply_operator_command(make_pool_update({{"pg_count", 128}}));
   list_steps(0);
   EXPECT_TRUE(stepper.list_warnings(now).empty());
-  now += controller::SplitStepper::kStallWarningDelay;
+  now += controller::PoolStepper::kStallWarningDelay;
   list_steps(0);
   EXPECT_THAT(stepper.list_warnings(now).at(0).message(), testing::HasSubstr("64 of its 128 PGs"));
 }

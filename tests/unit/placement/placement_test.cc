@@ -219,7 +219,7 @@ TEST_P(PlacementTest, ReportsUnusableRecords) {
   EXPECT_EQ(locate_test_pg(pool.pg_count).error().field, "pg");
   pool.size = UINT32_MAX;
   EXPECT_EQ(locate_test_pg(0).error().code, ErrorCode::kMalformedRecord);
-  pool.placement_version = kPlacementVersion + 1;
+  pool.placement_version = kLatestPlacementVersion + 1;
   EXPECT_EQ(locate_test_pg(0).error().code, ErrorCode::kUnsupportedVersion);
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/record_reader.h"
+#include "controller/pinned_pg_checker.h"
 #include "controller/types.h"
 #include "protocol/local.pb.h"
 
@@ -14,8 +15,9 @@ namespace clustermap::controller {
 // new PG with its descendants.
 uint32_t compute_split_step(uint32_t placement_pg_count, uint32_t pg_count);
 
-// Moves the new PGs of a split off their parents' daemons, one step each time that the pool is clean. Does no I/O.
-class SplitStepper {
+// Moves the new PGs of a split off their parents' daemons, and then releases the PGs that a conversion has pinned, one
+// step each time that the pool is clean. It also continues each cleanup of map/pool_cleanup.h. Does no I/O.
+class PoolStepper {
  public:
   // Whether every PG of a pool was reported clean at an epoch or later.
   using CleanCheck = std::function<bool(PoolId, EpochNumber min_epoch)>;
@@ -32,11 +34,13 @@ class SplitStepper {
     std::string pool_name;
     uint32_t pg_count;
     uint32_t placement_pg_count;
+    uint32_t pinned_pg_count;
     EpochNumber epoch;
     ServiceTime time;
   };
 
   std::map<PoolId, Step> steps_;
+  PinnedPgChecker pinned_pgs_;
 };
 
 }  // namespace clustermap::controller
