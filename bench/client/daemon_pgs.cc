@@ -1,4 +1,5 @@
 // Times DaemonPgs on the reference map under the reference command mix, against placing every PG. Times are CPU time.
+// The optional argument is the placement version.
 #include <absl/random/zipf_distribution.h>
 #include <fmt/core.h>
 
@@ -41,8 +42,8 @@ std::vector<PgId> place_all_pgs(const ClusterMap& map, DaemonId daemon_id) {
 
 class Workload {
  public:
-  explicit Workload(uint32_t out_percent) {
-    for (PoolId id = 1; id <= kPoolCount; ++id) builder_.put_object(test::make_pool(id, 8192, 3));
+  Workload(uint32_t placement_version, uint32_t out_percent) : placement_version_(placement_version) {
+    for (PoolId id = 1; id <= kPoolCount; ++id) builder_.put_object(make_pool(id, 8192, 3));
     for (DaemonId id = 0; id < kDaemonCount; ++id) {
       daemons_.push_back(test::make_daemon(id));
       daemons_.back().weight = 6'820'000;
@@ -71,11 +72,11 @@ class Workload {
     } else if (percent < 35) {
       put_override(draw_zipf(kOverrideCount));
     } else if (percent < 38) {
-      fb::PoolT pool = test::make_pool(1 + draw_zipf(kPoolCount), 8192, 3);
+      fb::PoolT pool = make_pool(1 + draw_zipf(kPoolCount), 8192, 3);
       pool.quota_bytes = random_();
       builder_.put_object(pool);
     } else if (percent < 39) {
-      const fb::PoolT pool = test::make_pool(kPoolCount + 1, 64, 4, 2);
+      const fb::PoolT pool = make_pool(kPoolCount + 1, 64, 4, 2);
       map_.find_pool(pool.id) ? builder_.write_record(test::make_key(pool), std::nullopt) : builder_.put_object(pool);
     } else {
       builder_.put_object(test::make_client("vm", std::to_string(index), {}));
@@ -83,6 +84,12 @@ class Workload {
   }
 
  private:
+  fb::PoolT make_pool(PoolId id, uint32_t pg_count, uint32_t size, uint32_t erasure_k = 0) const {
+    fb::PoolT pool = test::make_pool(id, pg_count, size, erasure_k);
+    pool.placement_version = placement_version_;
+    return pool;
+  }
+
   uint32_t draw_zipf(uint32_t count) { return absl::zipf_distribution<uint32_t>(count - 1, 1.1)(random_); }
 
   void put_override(uint32_t index) {
@@ -98,14 +105,15 @@ class Workload {
     builder_.put_object(daemon);
   }
 
+  uint32_t placement_version_;
   std::mt19937 random_{1};
   test::EpochBuilder builder_;
   std::vector<fb::DaemonT> daemons_;
   ClusterMap map_;
 };
 
-void measure_daemon(DaemonId daemon_id, uint32_t commands_per_epoch, uint32_t out_percent) {
-  Workload workload(out_percent);
+void measure_daemon(uint32_t placement_version, DaemonId daemon_id, uint32_t commands_per_epoch, uint32_t out_percent) {
+  Workload workload(placement_version, out_percent);
   DaemonPgs pgs(daemon_id);
   ClusterMap map = workload.seal_epoch();
   const double first_ms = measure_ms([&] { pgs.update_map(map); });
@@ -133,12 +141,13 @@ void measure_daemon(DaemonId daemon_id, uint32_t commands_per_epoch, uint32_t ou
 
 }  // namespace
 
-int main() try {
+int main(int argument_count, char** arguments) try {
+  const uint32_t version = argument_count > 1 ? std::stoul(arguments[1]) : 2;
   // The host of daemon 0 gets half of the reweights.
   for (const DaemonId daemon_id : {DaemonId{0}, kOrdinaryDaemonId}) {
-    for (const uint32_t commands_per_epoch : {1, 10}) measure_daemon(daemon_id, commands_per_epoch, 0);
+    for (const uint32_t commands_per_epoch : {1, 10}) measure_daemon(version, daemon_id, commands_per_epoch, 0);
   }
-  for (const uint32_t out_percent : {5, 10, 25}) measure_daemon(kOrdinaryDaemonId, 10, out_percent);
+  for (const uint32_t out_percent : {5, 10, 25}) measure_daemon(version, kOrdinaryDaemonId, 10, out_percent);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

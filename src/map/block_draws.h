@@ -17,6 +17,7 @@ struct Draw {
 
 class DrawSequence {
  public:
+  DrawSequence() = default;
   // `shard_count` is 1 for a replicated pool.
   DrawSequence(uint64_t pg_seed, uint64_t block_hash, uint32_t shard_count)
       : state_(draw_bits(pg_seed, block_hash)), time_(compute_exponential_variate(state_)), shard_count_(shard_count) {}

@@ -27,18 +27,26 @@ class BlockSelector {
   void select_remaining();
 
  private:
+  using Block = BlockTopologyView::Block;
   using Daemon = BlockTopologyView::Daemon;
   struct Candidate {
     double score;
+    uint64_t domain;
     const Daemon* daemon;
     uint32_t shard;
   };
+  // The blocks whose draws are generated together. Their loops have no branch that depends on a random number.
+  static constexpr size_t kMaxBatchSize = 2 * BlockTopologyView::kPageSize / BlockTopologyView::kBlockSize;
 
+  static const Candidate& find_first_candidate(std::span<const Candidate> candidates);
   bool try_assign_daemon(size_t index, const Daemon& daemon);
   bool is_shard_assigned(uint32_t shard) const { return (assigned_shard_mask_ >> shard & 1) != 0; }
-  bool is_block_excluded(const BlockTopologyView::Block& block) const;
-  void add_block_candidates(const BlockTopologyView::Block& block, double score_limit);
-  void add_final_candidates(const BlockTopologyView::Block& block, double score_limit);
+  bool is_block_excluded(const Block& block) const;
+  double estimate_draw_count() const;
+  // These add the permitted draws with a score below `score_limit`.
+  void add_candidates(double score_limit);
+  void add_batch_candidates(std::span<const Block* const> blocks, double score_limit);
+  void add_final_candidates(const Block& block, double score_limit);
   void assign_candidates();
 
   const BlockTopologyView& topology_;

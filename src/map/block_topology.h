@@ -40,8 +40,10 @@ class BlockTopologyView {
     bool has_one_site = true;
 
     // Bit `offset` of `id_mask` must be set.
-    const Daemon& get_daemon(uint32_t offset) const {
-      return daemons.data()[std::popcount(id_mask & ((uint64_t{1} << offset) - 1))];
+    const Daemon& get_daemon(uint32_t offset) const { return *get_daemon_position(offset); }
+    // Where the daemon with `offset` is, or would be.
+    const Daemon* get_daemon_position(uint32_t offset) const {
+      return daemons.data() + std::popcount(id_mask & ((uint64_t{1} << offset) - 1));
     }
   };
   struct Page {

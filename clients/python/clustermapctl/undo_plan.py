@@ -39,6 +39,7 @@ _IRREVERSIBLE_TYPES = {
     "token.rotate": "the history has no tokens; rotate it again",
     "token.revoke": "the history has no tokens; use `token create`",
 }
+_CONVERSION_FIELDS = ("placement_version", "pinned_pg_count")
 _CONTAINER_KINDS = ("daemon", "pool", "rack")
 
 
@@ -206,6 +207,8 @@ def _describe_irreversible_change(kind: str, previous: Any, current: Any) -> str
         return "no command removes its owner; use `client revoke` and `client grant`"
     if kind == "pool" and previous.get("placement_pg_count") != current.get("placement_pg_count"):
         return "no command reverts a split"
+    if kind == "pool" and any(previous.get(name) != current.get(name) for name in _CONVERSION_FIELDS):
+        return "no command reverts a conversion"
     return None
 
 

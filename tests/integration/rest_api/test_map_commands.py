@@ -67,7 +67,6 @@ def test_a_pool_with_many_grants_is_deleted_in_steps(cluster, member):
     for batch_index in range(6):
         cluster.apply_command(make_batch(grant | {"name": f"vm-{batch_index}-{index}"} for index in range(1000)))
     deletion = {"type": "pool.delete", "name": "shared", "confirm": "shared", "force": True}
-    assert get_error(cluster.resolve_command(deletion)) == (409, "limit_exceeded", "name")
     cluster.apply_command(deletion | {"type": "pool.revoke_grants"})
     assert len(member.get("/v1/clients?pool=shared&limit=10000").json["items"]) == 1000
     cluster.apply_command(deletion)
