@@ -91,7 +91,8 @@ def test_python_subscriber(history, monkeypatch, uses_agent):
     with Subscriber(history.cluster.client_config_file, credentials, Sections.ALL) as subscriber:
         first_epoch = min(history.placements)
         past_maps = [subscriber.fetch_past_map(epoch) for epoch in (first_epoch - 1, first_epoch)]
-        assert [key[:7] for key in past_maps[1].records.keys() - past_maps[0].records.keys()] == [b"p/pool/"]
+        new_keys = past_maps[1].records.keys() - past_maps[0].records.keys()
+        assert sorted(key[:7] for key in new_keys) == [b"p/pool/", b"t/featu"]
         assert past_maps[1].hash.hex() == history.member.get(f"/v1/epochs/{first_epoch}").json["hash"]
         with pytest.raises(SubscriptionError, match="not_found"):
             subscriber.fetch_past_map(1)

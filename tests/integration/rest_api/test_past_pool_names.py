@@ -45,7 +45,7 @@ def test_renames_and_deletions_do_not_change_past_epochs(create_cluster, restart
         )
     ]
     expected_changes = [list_changes(member, query) for query in queries]
-    assert [len(changes) for changes in expected_changes] == [8, 2, 1, 1]
+    assert [len(changes) for changes in expected_changes] == [9, 2, 1, 1]  # The first pool also requires a feature.
 
     rename_epoch = apply_in_own_epoch(member, {"type": "pool.update", "name": "volumes", "new_name": "old"})
     for index in range(FILLER_EPOCH_COUNT if restarts else 0):
