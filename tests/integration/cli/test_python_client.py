@@ -118,7 +118,7 @@ def test_subscription_records_decode_to_typed_values(client, shared_cluster):
         subscriber.wait_for_epoch(client.get_status()["epoch"])
     values = [records.decode_record(key, value) for key, value in subscriber.state.records.items()]
     for expected_record in [
-        records.Pool(version, 1, "volumes", 8, 2, 1, 0, 0, "rack", None, 0, 1),
+        records.Pool(version, 1, "volumes", 8, 2, 1, 0, 0, "rack", None, 0, 2),
         records.Override(version, 1, 3, (1, 0)),
         records.Client(version, "vm@a", PUBLIC_KEYS, {1: "rw"}),
         records.BlocklistEntry(version, None, "vm@a", "i", 0),

@@ -42,7 +42,9 @@ def delay_notices(process_ids):
 
 
 def create_pool(cluster):
-    return cluster.apply_command({"type": "pool.create", "name": "a", "pg_count": 1, "size": 1, "force": True})["epoch"]
+    """A relay of release 0.5 needs placement version 1."""
+    command = {"type": "pool.create", "name": "a", "pg_count": 1, "size": 1, "placement_version": 1, "force": True}
+    return cluster.apply_command(command)["epoch"]
 
 
 def count_clean_pgs(cluster, send_report, used_bytes, has_clean_pg=False):

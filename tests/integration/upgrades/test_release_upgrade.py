@@ -316,7 +316,8 @@ def test_old_and_new_libraries_share_an_agent_whose_topology_is_large(create_clu
         commands = daemons + [{"type": "daemon.mark_in", "id": daemon["id"]} for daemon in daemons]
         for index in range(0, len(commands), 1000):
             cluster.apply_command({"type": "batch", "commands": commands[index:][:1000], "force": True})
-        cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 64, "size": 3})
+        pool = {"type": "pool.create", "name": "volumes", "pg_count": 64, "size": 3, "placement_version": 1}
+        cluster.apply_command(pool)
         monkeypatch.setenv("CLUSTERMAP_AGENT_SOCKET", str(host.agent.socket_path))
         options = {"config_file": cluster.client_config_file, "key_file": host.key_file}
         drivers = [start_program(program) for program in ("client-driver", OLD_DRIVER)]
