@@ -53,6 +53,7 @@ def run_fault(name: str, system_type: type[System], options: argparse.Namespace)
         disks = [cleanup.enter_context(mount_delayed_disk(path, 0)) for path in disk_directories]
         for index in MEMBER_INDEXES:
             system.start_member(index)
+        system.wait_for_members()
         leader_index, first_term = system.wait_for_leader()
         with FAULTS[name](system, leader_index, disks) as inject_fault, ThreadPoolExecutor(1) as executor:
             fault_time = time.monotonic() + WARM_UP_S + CONTROL_S

@@ -17,6 +17,7 @@ from reference.peers import get_etcd_member_command
 
 PORT = 7100
 KEY_COUNT = 2000
+SETUP_WRITE_NUMBER = 1 << 60  # Above those of the load.
 
 
 def run_shell(*commands: str) -> None:
@@ -79,6 +80,13 @@ class System(abc.ABC):
     def start_member(self, index: int) -> None:
         command = ["nsenter", f"--net=/run/netns/member-{index}", *self.get_command(index)]
         self.processes[index] = self.start_process(command, f"member-{index + 1}")
+
+    def wait_for_members(self) -> None:
+        async def can_write(index: int) -> bool:
+            with contextlib.closing(self.create_pool(index)) as pool:
+                return await self.send_write(pool, SETUP_WRITE_NUMBER + index)
+
+        wait_until(lambda: all(asyncio.run(can_write(index)) for index in MEMBER_INDEXES), "a write on every member")
 
     def wait_for_leader(self) -> tuple[int, int]:
         """Returns the leader's index and its term."""
