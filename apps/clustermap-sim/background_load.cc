@@ -9,6 +9,9 @@ namespace {
 constexpr size_t kOpenLoopConnectionCount = 40;
 constexpr size_t kMaxOutstandingCommands = 4000;
 constexpr size_t kWritersPerThread = 200;
+// After a stall, one thread cannot open a connection for each command of a higher rate within the attempts' timeout.
+constexpr double kMaxRatePerThread = 250;
+constexpr double kMaxLoadThreadCount = 20;
 // One thread saturates a core at about 5,000 commands/s.
 constexpr double kMaxBurstRatePerThread = 1500;
 
@@ -46,7 +49,11 @@ BackgroundLoad::~BackgroundLoad() { stop_load(); }
 
 std::vector<BackgroundLoad::Schedule> BackgroundLoad::plan_schedules(const Options& options) {
   std::vector<Schedule> schedules;
-  if (options.rate > 0 && options.writer_count == 0) schedules.push_back({options.rate, kMaxOutstandingCommands});
+  if (options.rate > 0 && options.writer_count == 0) {
+    const double count = std::min(std::ceil(options.rate / kMaxRatePerThread), kMaxLoadThreadCount);
+    schedules.assign(static_cast<size_t>(count),
+                     {options.rate / count, count > 1 ? kWritersPerThread : kMaxOutstandingCommands});
+  }
   const double burst_rate = options.burst_rate / options.burst_batch_size;
   const auto thread_count = static_cast<size_t>(std::ceil(burst_rate / kMaxBurstRatePerThread));
   for (size_t index = 0; index < thread_count; ++index) {
