@@ -18,7 +18,7 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   retries_ = std::move(pending_retries);
 
   CommandBodies batch = is_batch_due(new_bodies.size(), now, evidence) ? std::move(new_bodies) : std::move(due_retries);
-  batch.resize(std::min(batch.size(), kMaxBatchSize));
+  batch.resize(std::min(batch.size(), max_batch_size_));
   for (const std::string& body : batch) {
     Retry& retry = retries_[body];
     retry.delay = kRetryBackoff.get_next_delay(retry.delay);
@@ -64,7 +64,7 @@ bool BatchSchedule::is_batch_due(size_t new_count, ServiceTime now, const Eviden
     if (evidence.first_report_time) record_reported_batch(start_time);
     first_pending_time_.reset();
   }
-  has_oversized_batch_ = new_count > kMaxBatchSize;
+  has_oversized_batch_ = new_count > max_batch_size_;
   return true;
 }
 

@@ -28,8 +28,12 @@ class BatchSchedule {
   // A new leader has the repeated reports after 1 s, and some count only 2 s later.
   static constexpr ServiceTime kTakeoverDelay{3200};
   static constexpr ServiceTime kGatherDelay{20};
+  // A batch delays the commands behind it. Failures have a larger limit, since each further batch costs them an epoch.
   static constexpr size_t kMaxBatchSize = 1000;
+  static constexpr size_t kMaxFailureBatchSize = 8000;
   static constexpr Backoff kRetryBackoff{std::chrono::seconds(1), std::chrono::seconds(30)};
+
+  explicit BatchSchedule(size_t max_batch_size = kMaxBatchSize) : max_batch_size_(max_batch_size) {}
 
   // `pending` is every command that has not taken effect. Returns those to submit at `now`.
   // A command that stays pending after submission is returned again with backoff and delays no other.
@@ -47,6 +51,7 @@ class BatchSchedule {
   ServiceTime get_next_interval_start(const Evidence& evidence) const;
   bool is_batch_due(size_t new_count, ServiceTime now, const Evidence& evidence);
 
+  size_t max_batch_size_;
   std::unordered_map<std::string, Retry> retries_;
   bool has_oversized_batch_ = false;
   std::optional<ServiceTime> first_pending_time_;

@@ -10,9 +10,11 @@
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
 #include "controller/liveness_tracker.h"
+#include "controller/notice_queue.h"
 #include "controller/peering_tracker.h"
 #include "controller/pool_stepper.h"
 #include "controller/relay_clocks.h"
+#include "controller/slow_paths.h"
 #include "controller/source_tracker.h"
 #include "controller/status_monitor.h"
 #include "protocol/quarantine.h"
@@ -57,13 +59,23 @@ void log_unapplied_commands(const pb::ReplicaEvent& reply) {
   }
 }
 
+// Skips `step` until it has been idle for as long as it last ran. A step that lists thousands of commands would
+// otherwise run back to back, and leave no time for the notices that it depends on.
+void run_paced(net::Clock::time_point& next_time, const auto& step) {
+  const net::Clock::time_point start_time = net::Clock::now();
+  if (start_time < next_time) return;
+  step();
+  next_time = start_time + 2 * (net::Clock::now() - start_time);
+}
+
 class Controller {
  public:
   Controller(net::EventLoop& loop, const NodeConfig& config)
       : replica_(loop, config, pb::ROLE_CONTROLLER, kAllSections,
                  {.on_snapshot = [this] { add_epoch(std::nullopt); },
                   .on_update = [this](const pb::StateUpdate& update) { handle_update(update); },
-                  .on_routed_message = [this](const pb::RoutedMessage& message) { add_notices(message); }}),
+                  .on_routed_message = [this](const pb::RoutedMessage& message) { notices_.add_message(message); }}),
+        notices_(loop, std::bind_front(&Controller::add_notices, this)),
         records_(replica_.get_state().records),
         tracker_(records_, read_settings(config)),
         status_(
@@ -135,6 +147,7 @@ class Controller {
     const feed::TimePoint now = os::BootClock::now();
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
+    if (batch.has_daemon_delays()) slow_paths_.add_delays(message.source(), batch.daemon_delays(), get_service_time());
     if (relay_clocks_.add_batch(message.source(), batch, now, std::bind_front(&Controller::add_notice, this, now))) {
       pb::RelayQuery probe;
       probe.set_clock_probe_ns(feed::encode_clock_reading(now));
@@ -174,10 +187,13 @@ class Controller {
     if (!is_leader) return;
     status_.advance_time(now);
     submit_sources(now);
-    const CommandBodies failures = tracker_.list_failures(now);
-    submit_due_commands(failures_, failures, tracker_.get_failure_evidence());
-    request_beacons(now);
-    submit_due_commands(boots_, tracker_.list_boots(now));
+    run_paced(next_failure_time_, [&] {
+      const CommandBodies failures = tracker_.list_failures(now);
+      submit_due_commands(failures_, failures, tracker_.get_failure_evidence());
+      request_beacons(now);
+    });
+    if (!boots_.is_waiting_for_reply)
+      run_paced(next_boot_time_, [&] { submit_due_commands(boots_, tracker_.list_boots(now)); });
     submit_peering_batch(now);
     if (!is_scan_due) return;
     submit_due_commands(witness_changes_, tracker_.get_witness_changes(),
@@ -204,7 +220,7 @@ class Controller {
     pb::GatewayMessage payload;
     pb::ControllerWarnings& message = *payload.mutable_controller_warnings();
     for (const auto& warnings : {tracker_.list_warnings(now), status_.list_warnings(), peering_.list_warnings(now),
-                                 pool_stepper_.list_warnings(now)}) {
+                                 slow_paths_.list_warnings(records_, now), pool_stepper_.list_warnings(now)}) {
       message.mutable_warnings()->Add(warnings.begin(), warnings.end());
     }
     if (const auto epoch = status_.get_oldest_needed_epoch()) message.set_oldest_needed_epoch(*epoch);
@@ -265,21 +281,25 @@ class Controller {
   }
 
   ReplicaClient replica_;
+  NoticeQueue notices_;
   const RecordSet& records_;
   bool has_placement_inputs_ = true;  // See check_placement_inputs().
   RelayClocks relay_clocks_;
   feed::TimePoint leadership_start_time_ = os::BootClock::now();
   LivenessTracker tracker_;
   SourceTracker sources_;
+  SlowPaths slow_paths_;
   StatusMonitor status_;
   PeeringTracker peering_{records_, status_.get_table()};
   PoolStepper pool_stepper_;
   BlocklistExpiry blocklist_expiry_;
-  Pipeline failures_, boots_, witness_changes_, mark_outs_, expiries_, fullness_changes_, pool_steps_;
+  Pipeline failures_{BatchSchedule(BatchSchedule::kMaxFailureBatchSize)};
+  Pipeline boots_, witness_changes_, mark_outs_, expiries_, fullness_changes_, pool_steps_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();
   net::Clock::duration service_time_{};
   ServiceTime next_scan_time_{};
+  net::Clock::time_point next_failure_time_, next_boot_time_;
   // All controllers share one principal, so each starts its request ids at a random number.
   uint64_t next_request_number_ = uint64_t{std::random_device()()} << 32 | std::random_device()();
 };

@@ -50,6 +50,7 @@ class FailureReports::Evaluation {
     }
     count_complete_proofs();
     mark_accusations();
+    excuse_failing_witnesses();
     // Each failure is decided before any takes effect, so the order of the targets does not matter.
     std::vector<Daemon*> failed_targets;
     std::ranges::copy_if(targets_, back_inserter(failed_targets), [this](auto* target) { return is_proven(*target); });
@@ -275,6 +276,20 @@ class FailureReports::Evaluation {
         if (has_complete_proof(*report, *target) && reporter->rack != target->rack) racks.insert(reporter->rack);
       }
     }
+  }
+
+  // A witness that goes down at once need not be reached for a complete proof against another rack. Those would
+  // otherwise count only after its last daemon has gone down, and miss the third batch of the burst.
+  void excuse_failing_witnesses() {
+    map::WitnessMask failing_mask = 0;
+    map::WitnessMask opposing_mask = 0;
+    for (const Daemon* target : targets_) {
+      if (complete_proof_racks_[target->rack].size() >= kImmediateRackCount) failing_mask |= target->witness_mask;
+      if (target->last_accusing_send_time) opposing_mask |= target->witness_mask;
+    }
+    if (!up_witness_mask_ || (failing_mask & ~opposing_mask) == 0) return;
+    *up_witness_mask_ &= ~failing_mask | opposing_mask;
+    count_complete_proofs();
   }
 
   // The reporter reaches every witness that is up, apart from the target's own. So the target is not part of a larger

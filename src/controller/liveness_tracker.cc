@@ -44,14 +44,23 @@ bool is_shutdown_of_boot(const pb::DaemonNotice& notice, const fb::Daemon& sende
   return notice.shutdown() && (ended_boot_epoch == 0 || ended_boot_epoch == sender.up_from_epoch());
 }
 
+std::string make_boot_command(const pb::DaemonNoticeBatch::Entry& entry) {
+  const pb::DaemonNotice::Boot& boot = entry.notice().boot();
+  json command{{"type", "daemon.boot"},
+               {"id", entry.daemon_id()},
+               {"instance_id", entry.instance_id()},
+               {"public_key", encode_base64(entry.public_key())},
+               {"addresses", boot.addresses()},
+               {"previous_up_from_epoch", boot.previous_up_from_epoch()}};
+  if (boot.features() != 0) command["features"] = boot.features() & kSupportedFeatures;
+  if (boot.serves_by_peering()) command["serves_by_peering"] = true;
+  return command.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
 }  // namespace
 
-LivenessTracker::LivenessTracker(const RecordReader& records, const LivenessSettings& settings,
-                                 WitnessSelector selector)
-    : records_(records),
-      settings_(settings),
-      reports_(records, settings.report_lifetime),
-      witness_selector_(std::move(selector)) {}
+LivenessTracker::LivenessTracker(const RecordReader& records, const LivenessSettings& settings)
+    : records_(records), settings_(settings), reports_(records, settings.report_lifetime) {}
 
 void LivenessTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now, ServiceTime age) {
   const fb::Daemon* sender = find_daemon(entry.daemon_id());
@@ -107,9 +116,13 @@ void LivenessTracker::add_boot_request(const fb::Daemon& sender, const pb::Daemo
                                        ServiceTime now) {
   DaemonTimers& timers = get_timers(sender, now);
   if (entry.notice().has_boot()) timers.last_boot_request_time = now;
-  const auto previous = boot_requests_.find(sender.id());
-  const ServiceTime first_time = previous == boot_requests_.end() ? now : previous->second.first_time;
-  boot_requests_[sender.id()] = {entry, now, first_time};
+  BootRequest& request = boot_requests_.try_emplace(sender.id(), BootRequest{.first_time = now}).first->second;
+  if (request.entry.instance_id() != entry.instance_id() || request.entry.public_key() != entry.public_key() ||
+      request.entry.notice().boot().SerializeAsString() != entry.notice().boot().SerializeAsString()) {
+    request.body.clear();
+  }
+  request.entry = entry;
+  request.time = now;
 }
 
 void LivenessTracker::clear_notices(ServiceTime now) {
@@ -167,7 +180,7 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
   witness_changes_ = witness_selector_.list_changes(records_, up_daemons, reports_.is_busy(), now);
   check_beacons(up_daemons, now);
   if (timers_.size() <= up_daemons.size() + down_daemons.size()) return;
-  std::erase_if(timers_, [this](const auto& item) {
+  absl::erase_if(timers_, [this](const auto& item) {
     const bool is_removed = find_daemon(item.first) == nullptr;
     if (is_removed) reports_.reset_daemon(item.first);
     return is_removed;
@@ -232,35 +245,35 @@ CommandBodies LivenessTracker::list_failures(ServiceTime now) {
            !(item.second.is_shutting_down || item.second.has_beacon_timed_out);
   });
   reports_.evaluate_reports(now);
-  std::map<DaemonId, json> commands;
+  std::map<DaemonId, std::string_view> reasons;
   for (const auto& [id, up_from_epoch] : reports_.get_failed_boots()) {
     const fb::Daemon* daemon = find_daemon(id);
-    if (daemon != nullptr && daemon->up() && daemon->up_from_epoch() == up_from_epoch)
-      commands[id] = {{"reason", "reports"}};
+    if (daemon != nullptr && daemon->up() && daemon->up_from_epoch() == up_from_epoch) reasons[id] = "reports";
   }
   for (const auto& [id, evidence] : evidence_) {
     if (evidence.is_shutting_down) {
-      commands[id] = {{"reason", "shutdown"}};
-    } else if (evidence.is_past_guards) {
-      commands[id] = {{"reason", "beacon_timeout"}, {"force", true}};
-    } else {
-      commands.try_emplace(id, json{{"reason", "beacon_timeout"}});
+      reasons[id] = "shutdown";
+    } else if (evidence.is_past_guards || !reasons.contains(id)) {
+      reasons[id] = "beacon_timeout";
     }
   }
 
   CommandBodies bodies;
-  const auto previous_failures = std::exchange(due_failures_, {});
-  for (auto& [id, command] : commands) {
+  auto previous_failures = std::exchange(due_failures_, {});
+  for (const auto& [id, reason] : reasons) {
     const fb::Daemon& daemon = *find_daemon(id);
     const auto previous = previous_failures.find(id);
     const DueFailure& failure = due_failures_[id] =
-        previous != previous_failures.end() ? previous->second
+        previous != previous_failures.end() ? std::move(previous->second)
                                             : DueFailure{now, reports_.list_reporters(id, map::kMaxDownReporterCount)};
-    if (command["reason"] == "reports" && !failure.reporter_ids.empty()) command["reporters"] = failure.reporter_ids;
-    get_timers(daemon, now).was_reported = command["reason"] == "reports";
-    if (command["reason"] != "shutdown" && is_flag_set("nodown", daemon)) continue;
-    command.update({{"type", "daemon.fail"}, {"id", id}, {"up_from_epoch", daemon.up_from_epoch()}});
-    bodies.push_back(command.dump());
+    get_timers(daemon, now).was_reported = reason == "reports";
+    if (reason != "shutdown" && is_flag_set("nodown", daemon)) continue;
+    const bool is_forced = reason == "beacon_timeout" && evidence_.at(id).is_past_guards;
+    const std::string reporters = reason == "reports" && !failure.reporter_ids.empty()
+                                      ? fmt::format(R"("reporters":[{}],)", fmt::join(failure.reporter_ids, ","))
+                                      : "";
+    bodies.push_back(fmt::format(R"({{{}"id":{},"reason":"{}",{}"type":"daemon.fail","up_from_epoch":{}}})",
+                                 is_forced ? R"("force":true,)" : "", id, reason, reporters, daemon.up_from_epoch()));
   }
   return bodies;
 }
@@ -276,7 +289,7 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
   });
   CommandBodies bodies;
   held_boot_count_ = 0;
-  for (const auto& [id, request] : boot_requests_) {
+  for (auto& [id, request] : boot_requests_) {
     const fb::Daemon& daemon = *find_daemon(id);
     if (request.entry.notice().has_cancel_boot()) {
       bodies.push_back(
@@ -288,16 +301,8 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
       held_boot_count_ += reports_.is_isolated(id) ? 1 : 0;
       continue;
     }
-    const pb::DaemonNotice::Boot& boot = request.entry.notice().boot();
-    json command{{"type", "daemon.boot"},
-                 {"id", id},
-                 {"instance_id", request.entry.instance_id()},
-                 {"public_key", encode_base64(request.entry.public_key())},
-                 {"addresses", boot.addresses()},
-                 {"previous_up_from_epoch", boot.previous_up_from_epoch()}};
-    if (boot.features() != 0) command["features"] = boot.features() & kSupportedFeatures;
-    if (boot.serves_by_peering()) command["serves_by_peering"] = true;
-    bodies.push_back(command.dump(-1, ' ', false, json::error_handler_t::replace));
+    if (request.body.empty()) request.body = make_boot_command(request.entry);
+    bodies.push_back(request.body);
   }
   return bodies;
 }
@@ -324,12 +329,16 @@ bool LivenessTracker::is_boot_delayed(const fb::Daemon& daemon, ServiceTime now)
 }
 
 CommandBodies LivenessTracker::list_mark_outs(ServiceTime now) const {
-  CommandBodies bodies;
+  std::map<DaemonId, EpochNumber> due_boots;
   for (const auto& [id, timers] : timers_) {
-    if (timers.is_up || now - timers.out_timer_start < settings_.down_out_interval) continue;
+    if (!timers.is_up && now - timers.out_timer_start >= settings_.down_out_interval)
+      due_boots[id] = timers.up_from_epoch;
+  }
+  CommandBodies bodies;
+  for (const auto& [id, up_from_epoch] : due_boots) {
     const fb::Daemon* daemon = find_daemon(id);
     if (daemon == nullptr || daemon->up() || !daemon->is_in() || is_flag_set("noout", *daemon)) continue;
-    bodies.push_back(json{{"type", "daemon.auto_out"}, {"id", id}, {"up_from_epoch", timers.up_from_epoch}}.dump());
+    bodies.push_back(json{{"type", "daemon.auto_out"}, {"id", id}, {"up_from_epoch", up_from_epoch}}.dump());
   }
   return bodies;
 }

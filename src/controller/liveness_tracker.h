@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <chrono>
 #include <map>
 #include <optional>
@@ -26,8 +28,7 @@ struct LivenessSettings {
 // Each list_ function returns its commands until the records show their effect; the module checks them again.
 class LivenessTracker {
  public:
-  LivenessTracker(const RecordReader& records, const LivenessSettings& settings,
-                  WitnessSelector selector = WitnessSelector());
+  LivenessTracker(const RecordReader& records, const LivenessSettings& settings);
 
   // `age` is an upper bound of the time since the daemon sent the notice.
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now, ServiceTime age = {});
@@ -69,9 +70,10 @@ class LivenessTracker {
     std::vector<DaemonId> reporter_ids;
   };
   struct BootRequest {
-    pb::DaemonNoticeBatch::Entry entry;
-    ServiceTime time;
+    pb::DaemonNoticeBatch::Entry entry{};
+    ServiceTime time{};
     ServiceTime first_time;  // Of its uninterrupted repetitions to this leader.
+    std::string body{};      // The command, once list_boots() has made it.
   };
   // Restarted whenever the daemon boots or goes down.
   struct DaemonTimers {
@@ -111,7 +113,7 @@ class LivenessTracker {
   CommandBodies witness_changes_;
   std::map<DaemonId, FailureEvidence> evidence_;
   std::map<DaemonId, BootRequest> boot_requests_;
-  std::map<DaemonId, DaemonTimers> timers_;
+  absl::node_hash_map<DaemonId, DaemonTimers> timers_;
   ServiceTime listening_start_{};
   std::set<std::string, std::less<>> mostly_down_racks_;
   std::optional<ServiceTime> mass_silence_time_;

@@ -69,14 +69,19 @@ void PeeringTracker::add_notice(const pb::DaemonNoticeBatch::Entry& entry, Servi
   for (const pb::DaemonNotice::ActingRequest& request : notice.acting_requests()) {
     if (requests_.size() >= kMaxPendingRequestCount) return;
     if (request.daemons_size() > static_cast<int>(map::kMaxPlacementSize)) continue;
-    requests_[{request.pool_id(), request.pg(), sender->id()}] = {
-        request.sequence(), request.mapping_hash(), map::decode_daemon_list(request.daemons()),
-        notice.epoch(),     request.epoch(),        now};
+    store_request({request.pool_id(), request.pg(), sender->id()},
+                  {request.sequence(), request.mapping_hash(), map::decode_daemon_list(request.daemons()),
+                   notice.epoch(), request.epoch(), now});
   }
+}
+
+void PeeringTracker::store_request(const RequestKey& key, Request request) {
+  if (requests_.insert_or_assign(key, std::move(request)).second) request_keys_.insert(key);
 }
 
 void PeeringTracker::clear_notices() {
   requests_.clear();
+  request_keys_.clear();
   confirmations_.clear();
 }
 
@@ -128,7 +133,7 @@ void PeeringTracker::scan_acting_sets(ServiceTime now) {
     for (const map::ActingSet& set : map::list_acting_sets(*group)) {
       pg_count += pool->erasure_k() > 0 ? pool->size() : 1;
       if (clean_acting_set(*pool, set))
-        requests_[{pool->id(), set.pg, map::kNoDaemon}] = {.sequence = set.sequence, .time = now};
+        store_request({pool->id(), set.pg, map::kNoDaemon}, {.sequence = set.sequence, .time = now});
     }
     return true;
   });
@@ -166,11 +171,12 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
   std::map<std::pair<PoolId, uint32_t>, std::pair<Kind, map::ActingSet>> changes;
   size_t byte_count = 0;
   std::string group_key;
-  auto entry = requests_.lower_bound(next_key_);
+  auto entry = request_keys_.lower_bound(next_key_);
   for (size_t visit_count = std::min(requests_.size(), 2 * kMaxBatchPgCount);
        visit_count > 0 && changes.size() < kMaxBatchPgCount && byte_count < kMaxBatchBytes; --visit_count) {
-    if (entry == requests_.end()) entry = requests_.begin();
-    auto& [key, request] = *entry;
+    if (entry == request_keys_.end()) entry = request_keys_.begin();
+    const RequestKey key = *entry;
+    Request& request = requests_.at(key);
     if (request.epoch > epoch && now - request.time < kMaxEpochWait) {
       ++entry;
       continue;
@@ -189,9 +195,11 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
         changes.try_emplace({key.pool_id, key.pg}, kind, map::ActingSet{key.pg, stored.sequence, *std::move(daemons)});
       }
     }
-    entry = requests_.erase(entry);
+    requests_.erase(key);
+    entry = request_keys_.erase(entry);
   }
-  next_key_ = entry == requests_.end() ? RequestKey() : entry->first;
+  is_last_batch_full_ = changes.size() >= kMaxBatchPgCount || byte_count >= kMaxBatchBytes;
+  next_key_ = entry == request_keys_.end() ? RequestKey() : *entry;
 
   std::map<std::pair<Kind, PoolId>, std::vector<map::ActingSet>> sets;
   for (auto& [key, change] : changes) sets[{change.first, key.first}].push_back(std::move(change.second));
@@ -227,7 +235,7 @@ std::vector<PeeringTracker::Command> PeeringTracker::take_batch(EpochNumber epoc
     std::erase_if(superseded_requests_,
                   [now](const auto& entry) { return now - entry.second.time > PlacementHistory::kRetention; });
   }
-  const bool is_due = schedule_.is_batch_due(requests_.size() + confirmations_.size(), now);
+  const bool is_due = schedule_.is_batch_due(requests_.size() + confirmations_.size(), now) || is_last_batch_full_;
   if (!is_due || !submitted_kinds_.empty() || epoch < result_epoch_) return {};
   std::vector<Command> commands;
   const size_t confirmation_count = add_alive_command(commands, epoch, now);

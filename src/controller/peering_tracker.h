@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <span>
 
@@ -26,7 +29,7 @@ class PeeringTracker {
   static constexpr size_t kMaxBatchPgCount = 10'000;
   static constexpr size_t kMaxBatchBytes = 96 << 10;
   static constexpr size_t kMaxBatchConfirmationCount = 8192;
-  static constexpr size_t kMaxPendingRequestCount = 1 << 18;
+  static constexpr size_t kMaxPendingRequestCount = 1 << 20;
   // How long a request waits for the controller to receive the epoch on which it was made.
   static constexpr ServiceTime kMaxEpochWait{1000};
   // After a rejection, commands of that kind pause for this long.
@@ -62,6 +65,11 @@ class PeeringTracker {
     DaemonId sender_id = 0;  // map::kNoDaemon for a cleanup.
 
     auto operator<=>(const RequestKey&) const = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash,
+                              const RequestKey& key) {  // NOLINT(readability-identifier-naming): Abseil's name.
+      return Hash::combine(std::move(hash), key.pool_id, key.pg, key.sender_id);
+    }
   };
   struct Request {
     uint32_t sequence = 0;
@@ -76,6 +84,7 @@ class PeeringTracker {
     ServiceTime time{};
   };
 
+  void store_request(const RequestKey& key, Request request);
   // These two return the daemons to store in place of `set`, or nullopt to keep it.
   std::optional<map::DaemonList> clean_acting_set(const fb::Pool& pool, const map::ActingSet& set);
   std::optional<map::DaemonList> shorten_acting_set(const fb::Pool& pool, const map::ActingSet& set,
@@ -96,9 +105,12 @@ class PeeringTracker {
   // Requests that `history_` has shown to be superseded, for as long as their library repeats them.
   std::map<RequestKey, Request> superseded_requests_;
   PeeringSchedule schedule_;
-  std::map<RequestKey, Request> requests_;
+  // Each pending request is repeated every second, so that lookup is apart from their order.
+  absl::flat_hash_map<RequestKey, Request> requests_;
+  absl::btree_set<RequestKey> request_keys_;
   // A batch takes consecutive PGs from here on, so that a wave rewrites each group about once.
   RequestKey next_key_;
+  bool is_last_batch_full_ = false;  // Waiting would not enlarge the next.
   std::map<DaemonId, Confirmation> confirmations_;
   std::vector<Kind> submitted_kinds_;
   // The records show the last batch from this epoch on.

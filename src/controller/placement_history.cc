@@ -18,6 +18,7 @@ void PlacementHistory::add_epoch(const RecordSet& records, EpochNumber epoch,
   if (versions_.empty() || !keys.empty()) {
     Version& version = versions_.emplace_back(epoch, now);
     version.changes_daemon = changes_daemon;
+    for (const std::string& key : keys) version.key_hashes.insert(std::hash<std::string>()(key));
     version.changed_keys = std::make_shared<PlacementVersion::KeySet>(std::move(keys));
   }
   // Also without a change, so that the latest version does not keep a replaced segment in memory.
@@ -47,6 +48,8 @@ bool PlacementHistory::has_other_mapping(const fb::Pool& pool, const map::Placem
   const map::ActingSet stored = map::find_acting_set(versions_.back().sections, pool.id(), pg);
   const std::array keys{map::make_pool_key(pool.id()), map::make_override_key(pool.id(), pg),
                         map::make_acting_group_key(pool.id(), pg)};
+  std::array<size_t, std::tuple_size_v<decltype(keys)>> hashes{};
+  std::ranges::transform(keys, hashes.begin(), std::hash<std::string>());
   // During a split, an override of any ancestor can apply.
   bool may_have_parent = pool.placement_pg_count() != 0;
   // The filter knows only the selected daemons under the current rule of the pool.
@@ -54,10 +57,10 @@ bool PlacementHistory::has_other_mapping(const fb::Pool& pool, const map::Placem
   for (size_t index = versions_.size() - 1; index > 0 && versions_[index].first_epoch > decision_epoch; --index) {
     Version& version = versions_[index];
     Version& previous = versions_[index - 1];
-    const auto is_changed = [&](const std::string& key) { return version.changed_keys->contains(key); };
-    may_have_parent |= is_changed(keys[0]);
-    defeats_filter |= is_changed(keys[0]) || is_changed(keys[1]);
-    if (!may_have_parent && std::ranges::none_of(keys, is_changed) &&
+    const auto is_changed = [&](size_t hash) { return version.key_hashes.contains(hash); };
+    may_have_parent |= is_changed(hashes[0]);
+    defeats_filter |= is_changed(hashes[0]) || is_changed(hashes[1]);
+    if (!may_have_parent && std::ranges::none_of(hashes, is_changed) &&
         !(version.changes_daemon && (defeats_filter || version.may_move_pg(previous, pool, pg)))) {
       continue;
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <set>
 
@@ -58,6 +60,7 @@ class PlacementHistory {
     PgLocator locator{sections};
     // The differences from the previous version.
     bool changes_daemon = false;
+    absl::flat_hash_set<size_t> key_hashes;  // Of `changed_keys`. A collision only causes a needless comparison.
     std::map<std::string, map::PlacementFilter, std::less<>> filters;  // By device class.
   };
 

@@ -147,9 +147,8 @@ CommandBodies StatusMonitor::list_fullness_changes() const {
     const bool was_full = daemon->fullness() == fb::Fullness::Full;
     const bool is_full = report->get_used_ratio() >= (was_full ? kAvailableRatio : kFullRatio);
     if (is_full == was_full && daemon->fullness() != fb::Fullness::Unreported) continue;
-    bodies.push_back(
-        json{{"type", "daemon.set_full"}, {"id", id}, {"up_from_epoch", daemon->up_from_epoch()}, {"full", is_full}}
-            .dump());
+    bodies.push_back(fmt::format(R"({{"type":"daemon.set_full","id":{},"up_from_epoch":{},"full":{}}})", id,
+                                 daemon->up_from_epoch(), is_full));
   }
   for (const auto& [id, analysis] : analysis_.pools) {
     const auto* pool = map::find_decoded<fb::Pool>(records_, map::make_pool_key(id));

@@ -36,6 +36,7 @@ void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNotice
   report.used_bytes = message.used_bytes();
   report.capacity_bytes = message.capacity_bytes();
   report.time = now;
+  report.oldest_pg_time = report.pgs.empty() ? now : std::min(report.oldest_pg_time, now);
   const size_t max_count = std::min(kMaxPgReportsPerDaemon, kMaxPgReportCount - pg_report_count_);
   for (const pb::DaemonNotice::PgStatus& pg : message.pgs()) {
     const auto previous = report.pgs.find({pg.pool_id(), pg.pg()});
@@ -70,8 +71,11 @@ void StatusTable::remove_contradicted_reports(const RecordReader& records, const
 void StatusTable::remove_expired_reports(ServiceTime now) {
   const auto is_expired = [now](const auto& entry) { return now - entry.second.time >= kReportLifetime; };
   for (const auto& [id, report] : reports_) {
-    if (std::ranges::any_of(report->pgs, is_expired))
-      pg_report_count_ -= absl::erase_if(edit_report(id).pgs, is_expired);
+    if (now - report->oldest_pg_time < kReportLifetime) continue;
+    DaemonReport& edited = edit_report(id);
+    pg_report_count_ -= absl::erase_if(edited.pgs, is_expired);
+    edited.oldest_pg_time = now;
+    for (const auto& [key, pg] : edited.pgs) edited.oldest_pg_time = std::min(edited.oldest_pg_time, pg.time);
   }
   std::erase_if(reports_, [now](const auto& entry) { return now - entry.second->time >= kReportLifetime; });
 }

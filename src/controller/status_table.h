@@ -29,6 +29,7 @@ struct DaemonReport {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
   ServiceTime time{};
+  ServiceTime oldest_pg_time{};                                      // A lower bound of the times in `pgs`.
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, PgReport> pgs;  // By pool id and PG.
 
   double get_used_ratio() const {

@@ -35,8 +35,7 @@ void add_domains(Domains& domains, std::string_view prefix, const flatbuffers::S
 
 // Returns the scopes of the selected domains that have `prefix`. It prefers `current_scopes`, and then larger domains.
 std::vector<std::string> select_scopes(const Domains& domains, std::string_view prefix,
-                                       const std::vector<std::string>& current_scopes,
-                                       const WitnessSelector::SiteGetter& get_site) {
+                                       const std::vector<std::string>& current_scopes) {
   std::vector<const Domains::value_type*> candidates;
   for (const auto& item : domains) {
     if (item.first.starts_with(prefix) && item.second.is_qualified) candidates.push_back(&item);
@@ -46,11 +45,11 @@ std::vector<std::string> select_scopes(const Domains& domains, std::string_view 
   while (!candidates.empty() && scopes.size() < map::kPreferredWitnessCount) {
     const auto best = std::ranges::min_element(candidates, {}, [&](const Domains::value_type* item) {
       const fb::Daemon& daemon = *item->second.up_daemons.front();
-      return std::tuple(site_counts[get_site(daemon)], rack_counts[to_view(daemon.rack())],
+      return std::tuple(site_counts[to_view(daemon.site())], rack_counts[to_view(daemon.rack())],
                         std::ranges::count(current_scopes, item->first) == 0, -std::ssize(item->second.up_daemons));
     });
     const fb::Daemon& daemon = *(*best)->second.up_daemons.front();
-    ++site_counts[get_site(daemon)];
+    ++site_counts[to_view(daemon.site())];
     ++rack_counts[to_view(daemon.rack())];
     scopes.push_back((*best)->first);
     candidates.erase(best);
@@ -117,9 +116,9 @@ CommandBodies WitnessSelector::list_changes(const RecordReader& records, std::sp
   if (failure_time_ && now < *failure_time_ + kReplacementDelay) return {};
   if (is_busy && set.get_count() > 0 && now < version_time_ + kBusyChangeInterval) return {};
 
-  std::vector<std::string> selection = select_scopes(domains, map::kRackScopePrefix, current_scopes, get_site_);
+  std::vector<std::string> selection = select_scopes(domains, map::kRackScopePrefix, current_scopes);
   if (selection.size() < map::kMinWitnessCount)
-    selection = select_scopes(domains, map::kHostScopePrefix, current_scopes, get_site_);
+    selection = select_scopes(domains, map::kHostScopePrefix, current_scopes);
   // While a fleet boots, the selection changes with every scan. The first set awaits the end of that.
   const bool is_steady = std::exchange(previous_selection_, selection) == selection;
   if (selection.size() < map::kMinWitnessCount || (current_scopes.empty() && !is_steady)) return {};

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <span>
 
@@ -16,16 +15,10 @@ namespace clustermap::controller {
 // daemons. So with R racks, a witness's daemon answers about R heartbeats in each round, and at most about 4 R.
 class WitnessSelector {
  public:
-  // Returns the site of a daemon's rack. The view must outlive the call of list_changes().
-  using SiteGetter = std::function<std::string_view(const fb::Daemon&)>;
-
   // A witness whose daemons have failed is kept for this long, so that a short outage causes no change.
   static constexpr ServiceTime kReplacementDelay{60'000};
   // A change voids the masks that are in transit, so changes are this far apart while any daemon is reported.
   static constexpr ServiceTime kBusyChangeInterval{30'000};
-
-  explicit WitnessSelector(SiteGetter get_site = [](const fb::Daemon&) { return std::string_view(); })
-      : get_site_(std::move(get_site)) {}
 
   // Call it about once per second. Returns at most one command, and none until release 0.6 is finalized.
   // `is_busy` is true while the controller judges reports.
@@ -33,7 +26,6 @@ class WitnessSelector {
                              ServiceTime now);
 
  private:
-  SiteGetter get_site_;
   std::vector<std::string> previous_selection_;
   uint64_t version_ = 0;  // Of the record, which was first seen at `version_time_`.
   ServiceTime version_time_{};

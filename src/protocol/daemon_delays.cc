@@ -18,11 +18,7 @@ constexpr uint64_t kConnectionsPerIgnoredDelay = 20;
 
 uint32_t count_hosts(const Rack& rack) { return rack.connection_count() - rack.duplicate_count(); }
 
-bool is_majority_above(const google::protobuf::RepeatedField<uint32_t>& delays_ms, uint32_t total_count,
-                       uint32_t max_delay_ms) {
-  const auto late_count = std::ranges::count_if(delays_ms, [=](uint32_t delay_ms) { return delay_ms > max_delay_ms; });
-  return late_count > std::max<int64_t>(1, total_count / 2);
-}
+bool is_majority(int64_t late_count, int64_t host_count) { return late_count > std::max<int64_t>(1, host_count / 2); }
 
 void add_delay(Rack& rack, uint32_t delay_ms) {
   if (delay_ms >= kMinListedDelayMs && rack.delays_ms_size() < kMaxDelaysPerRack) rack.add_delays_ms(delay_ms);
@@ -91,14 +87,14 @@ pb::DaemonDelays DaemonDelaySum::encode_report() const {
   return report;
 }
 
-uint32_t DaemonDelaySum::find_limiting_delay_ms() const {
+uint32_t DaemonDelaySum::find_limiting_delay_ms(bool ignores_worst_rack) const {
   const auto worst_rack = std::ranges::max_element(racks_, {}, [](const auto& entry) {
     return std::reduce(entry.second.delays_ms().begin(), entry.second.delays_ms().end(), uint64_t{0});
   });
   std::vector<uint32_t> delays_ms;
   uint64_t connection_count = 0;
   for (auto entry = racks_.begin(); entry != racks_.end(); ++entry) {
-    if (entry == worst_rack && racks_.size() > 1) continue;
+    if (ignores_worst_rack && entry == worst_rack && racks_.size() > 1) continue;
     connection_count += entry->second.connection_count();
     delays_ms.insert(delays_ms.end(), entry->second.delays_ms().begin(), entry->second.delays_ms().end());
   }
@@ -108,18 +104,28 @@ uint32_t DaemonDelaySum::find_limiting_delay_ms() const {
   return delays_ms[ignored_count];
 }
 
-std::vector<uint64_t> DaemonDelaySum::list_slow_racks(uint32_t max_delay_ms) const {
+std::vector<uint64_t> DaemonDelaySum::list_slow_racks() const {
   std::vector<uint64_t> hashes;
   for (const auto& [hash, rack] : racks_) {
-    if (is_majority_above(rack.answered_delays_ms(), count_hosts(rack), max_delay_ms)) hashes.push_back(hash);
+    if (is_majority(rack.answered_delays_ms_size(), count_hosts(rack))) hashes.push_back(hash);
   }
   return hashes;
 }
 
-bool DaemonDelaySum::is_rack_lagging(uint64_t rack_hash, uint32_t max_delay_ms) const {
-  const auto entry = racks_.find(rack_hash);
-  return entry != racks_.end() &&
-         is_majority_above(entry->second.delays_ms(), entry->second.connection_count(), max_delay_ms);
+bool DaemonDelaySum::are_most_hosts_slow() const {
+  int64_t late_count = 0;
+  int64_t host_count = 0;
+  for (const auto& [hash, rack] : racks_) {
+    late_count += rack.answered_delays_ms_size();
+    host_count += count_hosts(rack);
+  }
+  return is_majority(late_count, host_count);
+}
+
+uint64_t DaemonDelaySum::count_connections() const {
+  uint64_t connection_count = 0;
+  for (const auto& [hash, rack] : racks_) connection_count += rack.connection_count();
+  return connection_count;
 }
 
 }  // namespace clustermap

@@ -12,8 +12,6 @@ namespace clustermap {
 // Shorter delays are only counted.
 inline constexpr uint32_t kMinListedDelayMs = 20;
 inline constexpr uint32_t kMinAnsweredDelayMs = 80;
-// The leader admits this much for each flow without pacing: 300 changes per second.
-inline constexpr double kGuaranteedBytesPerSecond = 38'400;
 // The time between two reports while one lists a delay, and otherwise.
 inline constexpr std::chrono::milliseconds kListedDelayInterval{80};
 inline constexpr std::chrono::milliseconds kDaemonDelayInterval{1000};
@@ -32,12 +30,13 @@ class DaemonDelaySum {
   pb::DaemonDelays encode_report() const;
   // The delay that all daemons are within, except those of the worst rack and of a few other hosts. Returns 0 if it is
   // below kMinListedDelayMs.
-  uint32_t find_limiting_delay_ms() const;
-  // The hashes of the racks in which a majority of the hosts, and at least two, have an answered delay above
-  // `max_delay_ms`.
-  std::vector<uint64_t> list_slow_racks(uint32_t max_delay_ms) const;
-  // Whether a majority of the rack's connections, and at least two, have any delay above `max_delay_ms`.
-  bool is_rack_lagging(uint64_t rack_hash, uint32_t max_delay_ms) const;
+  uint32_t find_limiting_delay_ms(bool ignores_worst_rack = true) const;
+  // The hashes of the racks in which a majority of the hosts, and at least two, have an answered delay.
+  std::vector<uint64_t> list_slow_racks() const;
+  // The same condition, for the hosts of all racks together.
+  bool are_most_hosts_slow() const;
+  uint64_t count_connections() const;
+  size_t get_rack_count() const { return racks_.size(); }
   bool is_empty() const { return racks_.empty(); }
 
  private:

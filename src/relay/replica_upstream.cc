@@ -6,14 +6,11 @@
 
 #include "canary/past_states.h"
 #include "feed/name_hash.h"
-#include "feed/notice_age.h"
 #include "protocol/revocations.h"
 
 namespace clustermap::relay {
 namespace {
 
-constexpr std::chrono::milliseconds kNoticeBatchDelay(5);
-constexpr int kMaxNoticeBatchEntries = 256;
 constexpr std::chrono::seconds kReleaseTimeout(1);
 constexpr size_t kMaxAgentQueryCount = 512;
 
@@ -35,7 +32,7 @@ ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config,
                 .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
       instances_(loop, replica_),
       barrier_timer_(loop),
-      notice_timer_(loop) {
+      notices_(loop, replica_) {
   if (!config.canary_socket.empty()) {
     canary_.emplace(loop, config.canary_socket, std::bind_front(&ReplicaUpstream::handle_verdict, this));
     return;
@@ -118,7 +115,7 @@ void ReplicaUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler
 }
 
 void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) {
-  pb::DaemonNoticeBatch::Entry& entry = *notices_.add_entries();
+  pb::DaemonNoticeBatch::Entry entry;
   entry.set_daemon_id(daemon.identity.daemon_id);
   entry.set_instance_id(daemon.identity.instance_id);
   entry.set_public_key(daemon.identity.public_key);
@@ -126,26 +123,12 @@ void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb
   entry.set_relay_name(daemon.relay_name);
   entry.set_answers_beacon_requests(daemon.identity.answers_beacon_requests);
   *entry.mutable_notice() = notice;
-  if (notices_.entries_size() == 1) notice_timer_.start_once(kNoticeBatchDelay, [this] { flush_notices(); });
-  if (notices_.entries_size() == kMaxNoticeBatchEntries) flush_notices();
-}
-
-void ReplicaUpstream::answer_clock_probe(const pb::RoutedMessage::Address& controller, uint64_t clock_probe_ns) {
-  pb::DaemonNoticeBatch batch;
-  batch.set_clock_ns(feed::encode_clock_reading(os::BootClock::now()));
-  batch.set_clock_probe_ns(clock_probe_ns);
-  replica_.send_routed_message(controller, pb::ROLE_CONTROLLER, batch);
-}
-
-void ReplicaUpstream::flush_notices() {
-  notice_timer_.cancel();
-  notices_.set_clock_ns(feed::encode_clock_reading(os::BootClock::now()));
-  replica_.send_routed_message(pb::RoutedMessage::LEADER, pb::ROLE_CONTROLLER, notices_);
-  notices_.Clear();
+  notices_.add_entry(std::move(entry));
 }
 
 void ReplicaUpstream::report_daemon_delays(const pb::DaemonDelays& delays) {
   replica_.send_routed_message(pb::RoutedMessage::LEADER, pb::ROLE_REPLICA, delays);
+  notices_.add_daemon_delays(delays);
 }
 
 void ReplicaUpstream::report_agent_statuses(const pb::AgentStatuses& statuses) {
@@ -167,7 +150,7 @@ void ReplicaUpstream::start_agent_query(const pb::RoutedMessage::Address& gatewa
 void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
   pb::RelayQuery query;
   if (!parse_message(message.payload(), query)) return;
-  if (query.clock_probe_ns() != 0) return answer_clock_probe(message.source(), query.clock_probe_ns());
+  if (query.clock_probe_ns() != 0) return notices_.answer_clock_probe(message.source(), query.clock_probe_ns());
   for (const uint32_t daemon_id : query.beacon_daemon_ids()) publisher_.request_beacon(daemon_id);
   if (!query.beacon_daemon_ids().empty()) return;
   if (query.has_agents()) return start_agent_query(message.source(), query);

@@ -4,6 +4,7 @@
 #include "feed/publisher/publisher.h"
 #include "relay/canary_gate.h"
 #include "relay/canary_link.h"
+#include "relay/notice_batcher.h"
 #include "replica_client/instance_reporter.h"
 
 namespace clustermap::relay {
@@ -55,8 +56,6 @@ class ReplicaUpstream final : public feed::Upstream {
   void handle_query(const pb::RoutedMessage& message);
   pb::HeldEpochs poll_held_epochs(const pb::HeldEpochQuery& query);
   pb::RelayAnswer answer_query(const pb::RelayQuery& query);
-  void flush_notices();
-  void answer_clock_probe(const pb::RoutedMessage::Address& controller, uint64_t clock_probe_ns);
 
   uint32_t member_process_count_;
   feed::Publisher& publisher_;
@@ -70,8 +69,7 @@ class ReplicaUpstream final : public feed::Upstream {
   // Every admission needs a barrier, so those of a reconnect storm must share them.
   TokenBucket barrier_bucket_{250, 8};
   net::Timer barrier_timer_;
-  pb::DaemonNoticeBatch notices_;
-  net::Timer notice_timer_;
+  NoticeBatcher notices_;
   std::deque<AgentQuerySource> agent_queries_;  // The newest first.
 };
 

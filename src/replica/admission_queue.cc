@@ -129,7 +129,7 @@ std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& 
 bool AdmissionQueue::can_publish(const Ticket& ticket) const {
   const Flow& flow = *ticket.flow_;
   return flow.is_priority ||
-         publication_limiter_.can_admit(flow.publication_tokens, ticket.published_bytes_, ticket.arrival_time_);
+         publication_limiter_.can_admit(flow.publication, ticket.published_bytes_, ticket.arrival_time_);
 }
 
 std::string AdmissionQueue::describe_timeout(const Flow& flow) const {
@@ -153,7 +153,7 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now, bool is_place
     const Work& unresolved = flow->unresolved;
     if (unresolved.command_count >= flow->window_size || get_fault_delay(flow->fault_budget.tokens, now) > 0s) continue;
     if (unresolved.command_count > 0 && !is_within_limits(unresolved, ticket, kFlowPercent)) continue;
-    if (!can_publish(ticket)) continue;
+    if (!commit_window_.can_admit(flow->window_bytes, ticket.published_bytes_) || !can_publish(ticket)) continue;
     if (next == nullptr || get_finish_fuel(&ticket) < get_finish_fuel(next)) next = &ticket;
     if (flow->is_priority && is_within_limits(unresolved, ticket, kFlowReservePercent) &&
         is_within_limits(unresolved_, ticket, kPercentWithReserve) &&
@@ -170,7 +170,9 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now, bool is_place
   virtual_fuel_ = std::max(virtual_fuel_, flow.virtual_fuel);
   flow.virtual_fuel = get_finish_fuel(next);
   pop_ticket(next);
-  if (!flow.is_priority) publication_limiter_.charge_command(flow.publication_tokens, next->published_bytes_);
+  if (!flow.is_priority) publication_limiter_.charge_command(flow.publication, next->published_bytes_);
+  next->admission_ = commit_window_.add_command(flow.window_bytes, next->published_bytes_, now);
+  flow.window_bytes += next->published_bytes_;
   count_unresolved(*next, 1);
   return next;
 }
@@ -240,6 +242,13 @@ void AdmissionQueue::count_unresolved(const Ticket& ticket, int sign) {
   add_work(unresolved_, get_work(ticket), sign);
 }
 
+void AdmissionQueue::remove_unresolved(const Ticket& ticket, std::optional<Duration> result_time) {
+  count_unresolved(ticket, -1);
+  if (!ticket.admission_) return;
+  ticket.flow_->window_bytes -= ticket.published_bytes_;
+  commit_window_.remove_command(*ticket.admission_, result_time);
+}
+
 void AdmissionQueue::record_execution(Ticket& ticket, uint64_t fuel_used) {
   if (ticket.is_exempt_) return;
   count_unresolved(ticket, -1);
@@ -272,7 +281,7 @@ void AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult
   } else if (flow.window_size < std::max(kInitialWindowSize, 2 * (flow.unresolved.command_count + flow.queue.size()))) {
     ++flow.window_size;
   }
-  count_unresolved(ticket, -1);
+  remove_unresolved(ticket, now);
 }
 
 }  // namespace clustermap::replica

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/token_bucket.h"
+#include "replica/commit_window.h"
 #include "replica/fault_budget.h"
 #include "replica/outcome.h"
 #include "replica/publication_limiter.h"
@@ -42,6 +43,7 @@ class AdmissionQueue {
     paxos::Duration earlier_wait_{};
     paxos::Duration arrival_time_{};
     paxos::Duration deadline_{};
+    std::optional<CommitWindow::Admission> admission_;  // Set by take_command().
   };
 
   explicit AdmissionQueue(const Settings& settings) : settings_(settings) {}
@@ -71,7 +73,7 @@ class AdmissionQueue {
   // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown.
   void charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);
   // Replaces charge_result() for a result of take_command() that does not enter the log.
-  void release_command(const Ticket& ticket) { count_unresolved(ticket, -1); }
+  void release_command(const Ticket& ticket) { remove_unresolved(ticket, std::nullopt); }
 
  private:
   struct Work {
@@ -85,7 +87,8 @@ class AdmissionQueue {
     FaultClass fault_class;
     FaultBudget fault_budget;
     uint64_t window_size;  // Unresolved commands. No fuel limit bounds the cost of a command that crashes workers.
-    TokenBucket publication_tokens = PublicationLimiter::make_flow_bucket();
+    PublicationLimiter::Flow publication{};
+    uint64_t window_bytes = 0;  // Of its commands in `commit_window_`.
     std::deque<Ticket*> queue{};
     Work queued{};
     Work unresolved{};
@@ -104,6 +107,7 @@ class AdmissionQueue {
   std::string describe_timeout(const Flow& flow) const;
   Ticket* pop_ticket(Ticket* ticket);
   void count_unresolved(const Ticket& ticket, int sign);
+  void remove_unresolved(const Ticket& ticket, std::optional<paxos::Duration> result_time);
   void remove_idle_flows(paxos::Duration now);
 
   friend void add_work(Work& sum, const Work& summand, int sign) {
@@ -114,6 +118,7 @@ class AdmissionQueue {
 
   const Settings& settings_;
   PublicationLimiter publication_limiter_;
+  CommitWindow commit_window_;
   FaultedCommands faulted_commands_;
   std::map<FlowKey, Flow> flows_;
   std::vector<Flow*> waiting_flows_;

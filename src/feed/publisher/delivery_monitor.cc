@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/daemon_delays.h"
-
 namespace clustermap::feed {
 namespace {
 
@@ -37,10 +35,9 @@ void DeliveryMonitor::remove_downstream(Downstream& downstream) {
   if (downstream.phase != Downstream::Phase::kAdmitted) downstream.probe_hook.unlink();
 }
 
-void DeliveryMonitor::record_epoch(EpochNumber epoch, TimePoint now, size_t delta_bytes) {
+void DeliveryMonitor::record_epoch(EpochNumber epoch, TimePoint now) {
   if (!receipts_.empty() && receipts_.back().epoch >= epoch) receipts_.clear();
-  receipts_.push_back({epoch, now, received_bytes_});
-  received_bytes_ += delta_bytes;
+  receipts_.push_back({epoch, now});
   if (receipts_.size() > kMaxReceiptTimeCount) receipts_.pop_front();
 }
 
@@ -50,11 +47,6 @@ const DeliveryMonitor::Receipt* DeliveryMonitor::find_receipt(EpochNumber epoch)
   const auto newer_count =
       static_cast<ptrdiff_t>(std::min<uint64_t>(receipts_.back().epoch - epoch + 1, receipts_.size()));
   return &*std::ranges::lower_bound(receipts_.end() - newer_count, receipts_.end(), epoch, {}, &Receipt::epoch);
-}
-
-uint64_t DeliveryMonitor::count_bytes_through(EpochNumber epoch) const {
-  const Receipt* next = find_receipt(epoch + 1);
-  return next != nullptr ? next->start_offset : received_bytes_;
 }
 
 // An epoch is not late for the time before the downstream asked for it. Returns TimePoint::max() for a future epoch.
@@ -74,7 +66,7 @@ Frame DeliveryMonitor::take_probe(Downstream& downstream, EpochNumber previous_e
   if (!state.is_reported || state.reported_epoch >= downstream.sent_epoch || downstream.probe_hook.is_linked()) {
     return nullptr;
   }
-  // Only answers show the leader that daemons with a backlog are slow, not stalled. The catch-up after a connection
+  // Only answers show the controller that daemons with a backlog are slow, not stalled. The catch-up after a connection
   // is no such backlog.
   if (has_backlog && (downstream.tier != Downstream::Tier::kDaemons || state.answer_time == TimePoint() ||
                       previous_epoch >= downstream.sent_epoch)) {
@@ -109,13 +101,7 @@ void DeliveryMonitor::handle_report(Downstream& downstream, EpochNumber epoch, T
   if (!downstream.probe_hook.is_linked()) return;
   downstream.probe_hook.unlink();
   DeliveryState& state = downstream.delivery;
-  const EpochNumber previous_epoch = std::exchange(state.reported_epoch, std::min(epoch, downstream.sent_epoch));
-  if (state.reported_epoch > previous_epoch) {
-    const std::chrono::duration<double> elapsed_time =
-        now - std::max(state.answer_time, get_receipt_time(downstream, previous_epoch + 1));
-    const uint64_t byte_count = count_bytes_through(state.reported_epoch) - count_bytes_through(previous_epoch);
-    state.is_below_guaranteed_rate = static_cast<double>(byte_count) < kGuaranteedBytesPerSecond * elapsed_time.count();
-  }
+  state.reported_epoch = std::min(epoch, downstream.sent_epoch);
   state.is_failing = epoch < state.probed_epoch;
   if (!state.is_overdue) sample_queueing_delay(downstream, now);
   const Duration delay = now - (state.receipt_times ? state.receipt_times->first : state.probe_time);

@@ -19,7 +19,7 @@ class DeliveryMonitor {
   void add_downstream(Downstream& downstream);
   void remove_downstream(Downstream& downstream);
   // Call it for each epoch or snapshot that the publisher receives.
-  void record_epoch(EpochNumber epoch, TimePoint now, size_t delta_bytes = 0);
+  void record_epoch(EpochNumber epoch, TimePoint now);
   // Returns the probe that must follow the epochs after `previous_epoch` through `downstream.sent_epoch`, or nullptr if
   // none is due. `has_backlog` means that the write leaves data unsent.
   Frame take_probe(Downstream& downstream, EpochNumber previous_epoch, bool has_backlog, TimePoint now);
@@ -41,12 +41,10 @@ class DeliveryMonitor {
   struct Receipt {
     EpochNumber epoch;
     TimePoint time;
-    uint64_t start_offset;  // The size of all earlier deltas.
   };
 
   // Returns the first from `epoch` on, or nullptr.
   const Receipt* find_receipt(EpochNumber epoch) const;
-  uint64_t count_bytes_through(EpochNumber epoch) const;
   TimePoint get_receipt_time(const Downstream& downstream, EpochNumber epoch) const;
   Duration get_probe_interval(const Downstream& downstream) const;
   void sample_queueing_delay(const Downstream& downstream, TimePoint now);
@@ -56,7 +54,6 @@ class DeliveryMonitor {
   RoundController& rounds_;
   std::array<int64_t, 2> tier_sizes_{};  // Of the daemons and of the clients.
   std::deque<Receipt> receipts_;
-  uint64_t received_bytes_ = 0;
   DownstreamQueue<&Downstream::probe_hook> probed_;  // In the order of their unanswered probes.
   DownstreamQueue<&Downstream::daemon_tier_hook> daemon_tier_;
   // After a pause in the epochs, every probe is due at once.

@@ -27,13 +27,10 @@ bool is_silent(const Downstream& downstream, TimePoint now) {
 
 uint32_t to_milliseconds(Duration duration) { return static_cast<uint32_t>(std::min<Duration>(duration, 24h) / 1ms); }
 
-// An overloaded downstream answers ever later, whereas a stalled one was prompt until it stopped answering. One that
-// cannot apply even the guaranteed rate counts as stalled, because no pacing would keep it fresh.
-bool has_answered_late(const DeliveryState& state, TimePoint now) {
-  constexpr Duration kMinLateDelay = 40ms;
+// Returns the delay of a recent answer. A stalled downstream has none, and health shows it as lagging or silent.
+Duration get_answered_delay(const DeliveryState& state, TimePoint now) {
   constexpr Duration kMaxAnswerAge = 2s;
-  return !state.is_below_guaranteed_rate && state.latest_sample.delay >= kMinLateDelay &&
-         now < state.answer_time + kMaxAnswerAge;
+  return now < state.answer_time + kMaxAnswerAge ? state.latest_sample.delay : Duration();
 }
 
 // Returns 0 unless the map has a daemon of `downstream`.
@@ -91,8 +88,11 @@ pb::DaemonDelays DeliveryReporter::collect_daemon_delays(TimePoint now) {
   DaemonDelaySum sum;
   for (Downstream& downstream : monitor_.get_daemon_tier()) {
     if (downstream.is_standby() || is_silent(downstream, now)) continue;
-    const uint32_t delay_ms = to_milliseconds(monitor_.get_current_delay(downstream, now));
-    const uint32_t answered_delay_ms = has_answered_late(downstream.delivery, now) ? delay_ms : 0;
+    Duration delay = monitor_.get_current_delay(downstream, now);
+    // Fewer writes would not shorten the path's own round trip. Reading it takes a system call.
+    if (delay >= kMinListedDelayMs * 1ms) delay -= std::min(delay, context_.host.get_min_round_trip_time(downstream));
+    const uint32_t delay_ms = to_milliseconds(delay);
+    const uint32_t answered_delay_ms = to_milliseconds(get_answered_delay(downstream.delivery, now));
     if (const SubtreeReport* subtree = downstream.subtree.get()) {
       if (!has_expired(subtree->daemon_delays, now - subtree->daemon_delay_time)) {
         sum.add_report(subtree->daemon_delays, delay_ms, answered_delay_ms);

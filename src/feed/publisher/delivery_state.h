@@ -27,8 +27,6 @@ struct DeliveryState {
   std::optional<std::pair<TimePoint, TimePoint>> receipt_times{};
   TimePoint sample_time{};  // When the unanswered probe was written, or last counted with its age.
   TimePoint answer_time{};  // Of `latest_sample`.
-  // Up to that answer, it applied deltas more slowly than kGuaranteedBytesPerSecond.
-  bool is_below_guaranteed_rate = false;
   Sample latest_sample{};
   Sample worst_sample{};
   Duration mean_delay{};

@@ -442,7 +442,7 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   newest_records_ = state.records;
   withheld_revocations_.remove_through_epoch(state.epoch);
   frames_.record_epoch();
-  distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time(), delta.ByteSizeLong());
+  distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time());
   distributor_.start_round();
   for (const pb::Write& write : delta.writes()) {
     if (write.key().starts_with(kRevocationPrefix)) update_refusal();

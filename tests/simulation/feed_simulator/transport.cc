@@ -65,7 +65,7 @@ void Pipe::transmit_segments() {
     if (const size_t byte_count = std::exchange(segments_.front().byte_count, 0); byte_count > 0 && rate > 0) {
       return wait(Duration(static_cast<int64_t>(static_cast<double>(byte_count) / rate * 1e6)));
     }
-    scheduler.schedule_event(source_.link.add_work(source_.packet_time, scheduler.get_time()) + latency_,
+    scheduler.schedule_event(source_.link.add_work(source_.packet_time, scheduler.get_time()) + get_current_latency(),
                              std::move(segments_.front().on_arrival));
   }
 }

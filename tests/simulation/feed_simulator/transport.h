@@ -54,6 +54,7 @@ class Host {
 
   bool is_isolated = false;
   double bytes_per_second = 0;  // Of each of its connections; 0 means no limit.
+  Duration link_latency{};      // Added in each direction. Do not lower it, which would reorder packets.
   Duration packet_time{};       // For which each packet that it sends occupies `link`.
   Resource link;
   // If it is set, each read occupies it for `read_time`, and for `kib_time` more for each KiB. Hosts may share one.
@@ -81,10 +82,14 @@ class Host {
 class Pipe {
  public:
   Pipe(Host& source, Host& target)
-      : source_(source), target_(target), latency_(100us + source.get_scheduler().draw_duration(900us)) {}
+      : source_(source),
+        target_(target),
+        latency_(100us + source.get_scheduler().draw_duration(900us)),
+        min_latency_(get_current_latency()) {}
   Pipe(const Pipe&) = delete;
 
-  Duration get_latency() const { return latency_; }
+  // As the kernel's minimum, it does not follow a rise.
+  Duration get_latency() const { return min_latency_; }
   // Calls `on_arrival` when the target's machine has received `byte_count` bytes, even if its process is paused.
   void send_bytes(size_t byte_count, Task on_arrival);
 
@@ -94,11 +99,13 @@ class Pipe {
     Task on_arrival;
   };
 
+  Duration get_current_latency() const { return latency_ + source_.link_latency + target_.link_latency; }
   void transmit_segments();
 
   Host& source_;
   Host& target_;
   Duration latency_;
+  Duration min_latency_;
   std::deque<Segment> segments_;
   bool is_waiting_ = false;
 };

@@ -485,6 +485,21 @@ TEST_F(Liveness, DownBecomesOutAfterTenMinutesUnlessNooutIsSet) {
   EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
 }
 
+TEST_F(Liveness, LostSiteIsNotMarkedOutAndGetsTenMinutesWhenItsFirstDaemonReturns) {
+  for (DaemonId id = 0; id < 8; ++id) {
+    daemons[id].site = "lost";
+    set_up_state(id, false);
+  }
+  advance_time(3600s);
+  EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
+  EXPECT_THAT(list_warning_codes(), testing::Contains("mark_out_blocked"));
+  set_up_state(0, true);
+  advance_time(598s);
+  EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
+  advance_time(2s);
+  EXPECT_THAT(tracker.list_mark_outs(now), SizeIs(3));
+}
+
 TEST_F(Liveness, WarnsAboutADaemonThatWasMarkedOutAutomaticallyButNotAboutANewOrRetiredOne) {
   for (DaemonId id = 0; id < 3; ++id) daemons[id].is_in = false;
   daemons[0].mark_in_on_boot = daemons[1].mark_in_on_boot = true;

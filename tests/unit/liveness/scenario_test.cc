@@ -143,6 +143,19 @@ TEST(PartitionScenario, HungMajorityGoesDownAlthoughItHasTheFirstWitnesses) {
   expect_only_down(fleet, &Daemon::is_hung);
 }
 
+TEST(PartitionScenario, RacksThatFailTogetherWithOneWitnessGoDownWithIt) {
+  SimulatedFleet fleet({.racks_per_site = 14, .hosts_per_rack = 2}, 1);
+  add_all_peers(fleet);
+  fleet.run_for(2s);
+  const map::WitnessSet set(fleet.records);
+  const uint32_t witness_rack = fleet.daemons[set.get_daemon_ids(0).Get(0)].rack;
+  for (size_t index = 0; index < set.get_count(); ++index) ASSERT_NE(set.get_scope(index), "rack:rack9");
+  for (Daemon& daemon : fleet.daemons) daemon.is_hung = daemon.rack == witness_rack || daemon.rack == 9;
+  fleet.run_for(10s);
+  expect_only_down(fleet, &Daemon::is_hung);
+  EXPECT_EQ(fleet.failure_epoch_count, 1);
+}
+
 TEST(PartitionScenario, DeadMajorityOfTheWitnessesGoesDownAndIsReplaced) {
   SimulatedFleet fleet({.racks_per_site = 14, .hosts_per_rack = 2}, 1);
   add_all_peers(fleet);

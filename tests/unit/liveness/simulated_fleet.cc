@@ -45,13 +45,8 @@ struct SimulatedFleet::Process {
   std::map<DaemonId, int> unanswered_counts;
 };
 
-SimulatedFleet::SimulatedFleet(const FleetShape& shape, uint64_t seed)
-    : random_engine(seed),
-      tracker_(records, {}, controller::WitnessSelector([this](const fb::Daemon& daemon) -> std::string_view {
-                 return site_names_[daemons[daemon.id()].site];
-               })) {
+SimulatedFleet::SimulatedFleet(const FleetShape& shape, uint64_t seed) : random_engine(seed), tracker_(records, {}) {
   records.put_record(kGenerationKeys[0], "1 0");
-  for (uint32_t site = 0; site < shape.site_count; ++site) site_names_.push_back("site" + std::to_string(site));
   const size_t rack_count = size_t{shape.site_count} * shape.racks_per_site;
   daemons.resize((rack_count * shape.hosts_per_rack + shape.extra_host_count) * shape.daemons_per_host);
   for (DaemonId id = 0; id < daemons.size(); ++id) {
@@ -62,6 +57,7 @@ SimulatedFleet::SimulatedFleet(const FleetShape& shape, uint64_t seed)
     daemon.record.id = id;
     daemon.record.host = "host" + std::to_string(daemon.host);
     daemon.record.rack = "rack" + std::to_string(daemon.rack);
+    daemon.record.site = "site" + std::to_string(daemon.site);
     daemon.record.instance_id = "instance";
     daemon.record.addresses = {"192.0.2.1:6800"};
     daemon.record.up = daemon.record.is_in = true;

@@ -85,7 +85,6 @@ class SimulatedFleet {
   void apply_commands(const controller::CommandBodies& bodies);
   void store_daemon(DaemonId id);
 
-  std::vector<std::string> site_names_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::multimap<ServiceTime, Notice> notices_;     // By arrival time.
   std::map<ServiceTime, RecordSet> past_records_;  // As at the start of each step that followed a change.

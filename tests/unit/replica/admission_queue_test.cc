@@ -103,8 +103,20 @@ TEST_F(NewLeaderAdmissionTest, LimitsBulkWritesUntilTheRelaysCouldHaveReported) 
   EXPECT_EQ(take_commands(), "b");
   push_command("n");
   EXPECT_EQ(take_commands(), "n");
-  now += 2s;
-  EXPECT_EQ(take_commands(), "bbbb");
+  while (!log.empty()) resolve_command();
+  now += 1s;
+  EXPECT_EQ(take_commands(), "");
+  now += 1s;
+  std::string principals = take_commands();
+  for (; !log.empty(); principals += take_commands()) resolve_command();
+  EXPECT_EQ(principals, "bbbb");
+}
+
+TEST_F(AdmissionQueueTest, BacklogOfBatchesWaitsInTheQueueAndNotInTheLog) {
+  for (int index = 0; index < 5; ++index) push_command("b", kSmallFuel, /*is_priority=*/false, 100'000);
+  EXPECT_EQ(take_commands(), "b");
+  push_command("n");
+  EXPECT_EQ(take_commands(), "n");
 }
 
 TEST_F(AdmissionQueueTest, OneLargestCommandIsUnresolvedAtATimeAndSmallOnesPassTheOthers) {

@@ -1,1 +1,1 @@
-add_clustermap_test(feed_simulation feed_simulator clustermap_replica)
+add_clustermap_test(feed_simulation feed_simulator clustermap_replica clustermap_controller)

@@ -1,9 +1,9 @@
 // The leader's control loop, with the relays' loops and a CPU cost for each daemon.
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 
+#include "controller/slow_paths.h"
 #include "feed_simulator/fleet.h"
 #include "replica/publication_limiter.h"
 
@@ -15,6 +15,7 @@ using replica::PublicationLimiter;
 constexpr size_t kChangeBytes = 128;
 constexpr size_t kDaemonCount = 12;
 constexpr size_t kRackSize = 3;
+constexpr int kGuaranteedNormalRate = 200;
 
 class PublicationControlTest : public testing::Test {
  protected:
@@ -40,6 +41,9 @@ class PublicationControlTest : public testing::Test {
     for (uint32_t index = 0; index < fleet->member_hosts.size(); ++index) {
       fleet->member_hosts[index].on_daemon_delays = [this, index](const pb::DaemonDelays& delays) {
         limiter_.record_delays({index, 0}, delays, fleet->scheduler.get_time());
+        pb::RoutedMessage::Address source;
+        source.set_member_id(index + 1);
+        slow_paths_.add_delays(source, delays, get_service_time());
       };
     }
     fleet->scheduler.run_for(3s);
@@ -49,7 +53,7 @@ class PublicationControlTest : public testing::Test {
     fleet->subscriber_hosts[index].kib_time = Duration(1s) * 1024 / (capacity * kChangeBytes);
   }
 
-  // One flow sends 200 changes per second, and another offers `offered_rate` in commands of `batch_size`.
+  // One flow sends `normal_rate` changes per second, and another offers `offered_rate` in commands of `batch_size`.
   // Up to 1,000 of its changes wait for admission.
   Figures run_load(Duration duration, size_t batch_size, int offered_rate = 10'000) {
     Scheduler& scheduler = fleet->scheduler;
@@ -59,12 +63,13 @@ class PublicationControlTest : public testing::Test {
     Duration bulk_time = start_time;
     for (Duration now = start_time; now < start_time + duration; scheduler.run_for(2ms), now = scheduler.get_time()) {
       limiter_.advance_time(now);
-      for (; normal_time <= now && try_admit(normal_tokens_, 1, normal_time); normal_time += 5ms) {
+      if ((now - start_time) % 1s == 0s) list_warnings();
+      for (; normal_time <= now && try_admit(normal_flow_, 1, normal_time); normal_time += Duration(1s) / normal_rate) {
         figures.max_normal_wait = std::max(figures.max_normal_wait, now - normal_time);
       }
       const Duration change_interval = Duration(1s) / offered_rate;
       bulk_time = std::max(bulk_time, now - 1000 * change_interval);
-      while (bulk_time <= now && try_admit(bulk_tokens_, batch_size, bulk_time)) {
+      while (bulk_time <= now && try_admit(bulk_flow_, batch_size, bulk_time)) {
         bulk_time += change_interval * batch_size;
         figures.bulk_rate += static_cast<double>(batch_size) / std::chrono::duration<double>(duration).count();
       }
@@ -77,17 +82,31 @@ class PublicationControlTest : public testing::Test {
     }
     RecordProperty("bulk_rate", static_cast<int>(figures.bulk_rate));
     RecordProperty("max_lag_ms", static_cast<int>(figures.max_lag / 1ms));
-    EXPECT_LE(figures.max_normal_wait, 10ms);
+    RecordProperty("max_normal_wait_ms", static_cast<int>(figures.max_normal_wait / 1ms));
+    if (normal_rate == kGuaranteedNormalRate) {
+      EXPECT_LE(figures.max_normal_wait, 10ms);
+    }
     return figures;
   }
 
+  // Returns the message of the controller's warning, or an empty string.
+  std::string list_warnings() {
+    const auto warnings = slow_paths_.list_warnings(fleet->service.get_head()->state.records, get_service_time());
+    return warnings.empty() ? "" : warnings.front().message();
+  }
+
   std::optional<Fleet> fleet;
+  int normal_rate = kGuaranteedNormalRate;
   size_t epoch_cost = 0;  // The fixed cost of an epoch for a daemon, in changes.
 
  private:
-  bool try_admit(TokenBucket& tokens, size_t change_count, Duration arrival_time) {
-    if (!limiter_.can_admit(tokens, change_count * kChangeBytes, arrival_time)) return false;
-    limiter_.charge_command(tokens, change_count * kChangeBytes);
+  controller::ServiceTime get_service_time() const {
+    return duration_cast<controller::ServiceTime>(fleet->scheduler.get_time());
+  }
+
+  bool try_admit(PublicationLimiter::Flow& flow, size_t change_count, Duration arrival_time) {
+    if (!limiter_.can_admit(flow, change_count * kChangeBytes, arrival_time)) return false;
+    limiter_.charge_command(flow, change_count * kChangeBytes);
     admitted_count_ += change_count;
     return true;
   }
@@ -102,8 +121,9 @@ class PublicationControlTest : public testing::Test {
 
   std::array<Resource, kDaemonCount> processors_;
   PublicationLimiter limiter_;
-  TokenBucket normal_tokens_ = PublicationLimiter::make_flow_bucket();
-  TokenBucket bulk_tokens_ = PublicationLimiter::make_flow_bucket();
+  controller::SlowPaths slow_paths_;
+  PublicationLimiter::Flow normal_flow_;
+  PublicationLimiter::Flow bulk_flow_;
   std::map<uint64_t, Duration> commit_times_;
   size_t admitted_count_ = 0;  // Changes since the last epoch.
   uint64_t epoch_count_ = 0;
@@ -177,66 +197,73 @@ TEST_F(PublicationControlTest, IgnoresAStalledRackAndASlowHost) {
   EXPECT_GT(run_load(2s, 20).bulk_rate, 8500);
 }
 
-TEST_F(PublicationControlTest, KeepsTheDaemonsOfASlowRackFresh) {
-  start_fleet(100'000);
-  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 2000);
-  const Figures figures = run_load(20s, 20);
-  EXPECT_LT(figures.max_lag, 2s);
-  EXPECT_GT(figures.bulk_rate, 1000);
-}
-
-TEST_F(PublicationControlTest, KeepsASlowRackFreshWhoseDaemonsSwitchTheirRelay) {
-  start_fleet(100'000);
-  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 3000);
-  EXPECT_LT(run_load(20s, 20).max_lag, 3s);
-}
-
-// Known issue: slow start gives such a rack a backlog of several seconds before it counts as slow.
-TEST_F(PublicationControlTest, KeepsARackJustAboveTheFloorFresh) {
-  start_fleet(100'000);
-  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 1100);
-  const Duration max_lag = run_load(10s, 20).max_lag;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag, 3s), "max_lag");
-}
-
-TEST_F(PublicationControlTest, KeepsASlowRackFreshUnderLargeBatches) {
-  start_fleet(100'000);
-  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 5000);
-  EXPECT_LT(run_load(12s, 1000).max_lag, 3s);
-}
-
-// Known issue: such a rack looks stalled until it has applied the first batch, and slow start admits several more.
-TEST_F(PublicationControlTest, KeepsAVerySlowRackFreshUnderLargeBatches) {
-  start_fleet(100'000);
-  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 1500);
-  const Duration max_lag = run_load(6s, 1000).max_lag;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag, 3s), "max_lag");
-}
-
 TEST_F(PublicationControlTest, IgnoresASlowHostWithMostOfItsRacksDaemons) {
   start_fleet(100'000, 2);
   for (size_t index = 0; index < 2; ++index) set_capacity(index, 2000);
-  EXPECT_GT(run_load(4s, 20).bulk_rate, 8500);
+  EXPECT_GT(run_load(8s, 20).bulk_rate, 8500);
+  EXPECT_EQ(list_warnings(), "");
 }
 
-TEST_F(PublicationControlTest, KeepsASlowRackFreshIfItsDaemonsShareHosts) {
-  start_fleet(100'000, 2);
-  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 2000);
-  EXPECT_LT(run_load(8s, 20).max_lag, 2s);
-}
-
-TEST_F(PublicationControlTest, ARackThatNeverCatchesUpLeavesBulkWritersAFloor) {
+TEST_F(PublicationControlTest, IgnoresARackOfAnyCapacity) {
   start_fleet(100'000);
-  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 100);
-  run_load(4s, 20);
-  EXPECT_GT(run_load(4s, 20).bulk_rate, 500);
+  for (const int capacity : {5000, 2000, 500, 100}) {
+    for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, capacity);
+    EXPECT_GT(run_load(2s, 20).bulk_rate, 8500) << capacity;
+  }
 }
 
-TEST_F(PublicationControlTest, ARackJustAboveTheGuaranteedRateLeavesBulkWritersAFloor) {
+TEST_F(PublicationControlTest, IgnoresAndNamesARackWithALongRoundTrip) {
   start_fleet(100'000);
-  for (size_t index = 0; index < kRackSize; ++index) set_capacity(index, 500);
-  run_load(4s, 20);
-  EXPECT_GT(run_load(4s, 20).bulk_rate, 500);
+  for (size_t index = 0; index < kRackSize; ++index) fleet->subscriber_hosts[index].link_latency = 60ms;
+  EXPECT_GT(run_load(9s, 20, 3000).bulk_rate, 2900);
+  EXPECT_THAT(list_warnings(), testing::HasSubstr(fmt::format("rack {} get", test::make_daemon(0, 1, kRackSize).rack)));
+}
+
+TEST_F(PublicationControlTest, IgnoresAndNamesAMemberWhoseRoundTripRises) {
+  start_fleet(100'000);
+  fleet->member_hosts[1].link_latency = 60ms;
+  EXPECT_GT(run_load(9s, 20, 3000).bulk_rate, 2900);
+  EXPECT_THAT(list_warnings(), testing::HasSubstr("member 2"));
+}
+
+TEST_F(PublicationControlTest, CountsOnlyTheDelayBeyondEachPathsRoundTrip) {
+  start_fleet(100'000);
+  for (SubscriberHost& host : fleet->subscriber_hosts) {
+    host.stop();
+    host.link_latency = 60ms;
+    host.start();
+  }
+  fleet->scheduler.run_for(3s);
+  EXPECT_GT(run_load(8s, 20, 3000).bulk_rate, 2900);
+  EXPECT_EQ(list_warnings(), "");
+}
+
+TEST_F(PublicationControlTest, BurstsOfAnyBatchSizeSpareASteadyFlow) {
+  start_fleet(4000);
+  normal_rate = 1000;
+  for (const size_t batch_size : {1, 500, 1000}) {
+    run_load(8s, 1, 1);
+    const Figures figures = run_load(6s, batch_size);
+    EXPECT_LT(figures.max_normal_wait, 50ms) << batch_size;
+    EXPECT_GT(figures.bulk_rate, 500) << batch_size;
+    EXPECT_LT(figures.max_lag, batch_size == 1 ? 200ms : 600ms) << batch_size;
+  }
+}
+
+TEST_F(PublicationControlTest, ShortStallOfTheFleetSparesASteadyFlow) {
+  start_fleet(10'000);
+  normal_rate = 1000;
+  run_load(8s, 1, 1);
+  for (SubscriberHost& host : fleet->subscriber_hosts) host.read_time = 120ms;
+  EXPECT_LT(run_load(3s, 1, 1).max_normal_wait, 50ms);
+}
+
+TEST_F(PublicationControlTest, SteadyFlowSlowsDownBeforeAFleetThatLosesCapacityTurnsStale) {
+  start_fleet(10'000);
+  normal_rate = 2000;
+  run_load(10s, 1, 1);
+  for (size_t index = 0; index < kDaemonCount; ++index) set_capacity(index, 1000);
+  EXPECT_LT(run_load(10s, 1, 1).max_lag, 2s);
 }
 
 TEST_F(PublicationControlTest, IgnoresAStalledRelay) {
