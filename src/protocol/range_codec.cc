@@ -30,14 +30,6 @@ class DeltaBuilder {
  public:
   DeltaBuilder(const RecordSet& base, std::string header) : base_(base), bytes_(std::move(header)) {}
 
-  // An agent sleeps between two ranges, so each search of the base would wait for its own cache misses.
-  void prefetch_records(std::span<const std::string> keys) const {
-    std::array<std::string_view, RecordSet::kMaxPrefetchCount> first_keys;
-    const size_t count = std::min(keys.size(), first_keys.size());
-    std::ranges::copy(keys.first(count), first_keys.begin());
-    base_.prefetch_records({first_keys.data(), count});
-  }
-
   void add_write(std::string_view key, std::optional<std::string_view> value) {
     if (base_.find_record(key) != value) append_write(key, value);
   }
@@ -86,23 +78,6 @@ Status add_client_writes(DeltaBuilder& builder, const EpochState& base, const pb
   return {};
 }
 
-Result<std::vector<std::string>> decode_keys(const pb::RecordChanges& changes) {
-  std::vector<std::string> keys;
-  keys.reserve(changes.forms_size());
-  std::string_view suffixes = changes.key_suffixes();
-  std::string key;
-  for (int index = 0; index < changes.forms_size(); ++index) {
-    const auto suffix = take_bytes(suffixes, changes.key_suffix_sizes(index));
-    if (!suffix || changes.key_prefix_sizes(index) > key.size()) return make_range_error("has a truncated key");
-    key.resize(changes.key_prefix_sizes(index));
-    key += *suffix;
-    if (find_client_name(key) || !contains_key(kPublishedSections, key))
-      return make_range_error(fmt::format("has the key {:?} among its common_changes", key));
-    keys.push_back(key);
-  }
-  return keys;
-}
-
 Status add_common_changes(DeltaBuilder& builder, std::string_view compressed) {
   if (compressed.empty()) return {};
   const std::optional<std::string> encoded = decompress_bytes(compressed);
@@ -111,14 +86,18 @@ Status add_common_changes(DeltaBuilder& builder, std::string_view compressed) {
   const int change_count = changes.forms_size();
   if (changes.key_prefix_sizes_size() != change_count || changes.key_suffix_sizes_size() != change_count)
     return make_range_error("has columns of different lengths");
-  const Result<std::vector<std::string>> keys = decode_keys(changes);
-  if (!keys) return keys.error();
+  std::string_view suffixes = changes.key_suffixes();
   std::string_view values = changes.values();
   std::string_view words = changes.words();
   int mask_index = 0;
+  std::string key;
   for (int index = 0; index < change_count; ++index) {
-    if (index % RecordSet::kMaxPrefetchCount == 0) builder.prefetch_records(std::span(*keys).subspan(index));
-    const std::string& key = (*keys)[index];
+    const auto suffix = take_bytes(suffixes, changes.key_suffix_sizes(index));
+    if (!suffix || changes.key_prefix_sizes(index) > key.size()) return make_range_error("has a truncated key");
+    key.resize(changes.key_prefix_sizes(index));
+    key += *suffix;
+    if (find_client_name(key) || !contains_key(kPublishedSections, key))
+      return make_range_error(fmt::format("has the key {:?} among its common_changes", key));
     const uint32_t form = changes.forms(index);
     if (form == pb::RecordChanges::DELETION) {
       builder.add_write(key, std::nullopt);
