@@ -114,7 +114,8 @@ def test_a_filtered_agent_enforces_each_denial_on_attached_and_new_clients(clust
     host.grant_client("new")
     bystander.wait_for_epoch(deny_client("new", "127.0.0.3"))
     new = start_vm(host, "new", instance_id="boot", source_address="127.0.0.3")
-    assert new.wait_for_status(is_denied=True)["error_message"].startswith("agent ")
+    wait_until(lambda: r'client \"new\"' in host.agent.log_file.read_text(), "the agent's refusal")
+    new.wait_for_status(is_denied=True)
     assert new.get_epoch() == 0 and list_filter_changes(host) == [True]
 
 
@@ -155,11 +156,13 @@ def test_a_restarted_agent_resumes_by_a_range_after_the_relay_has_dropped_the_de
             cluster.apply_command(make_random_fences(100))
         create_pool(cluster, "volumes")
         epoch = fence_instance(cluster, "fenced", "boot")
-        snapshot_count = cluster.sum_metric("relay_snapshots_sent_total")
+        snapshot_file = host.agent.cache_directory / "snapshot"
+        snapshot = snapshot_file.read_bytes()
         host.agent.start()
         assert any(key.startswith("p/pool/") for key in read_records(start_vm(host, "vm"), epoch)[1])
         start_vm(host, "fenced", instance_id="boot").wait_for_status(is_denied=True)
-        assert cluster.sum_metric("relay_snapshots_sent_total") == snapshot_count
+        assert host.agent.stop() == 0
+        assert snapshot_file.read_bytes() == snapshot, "a downloaded snapshot has replaced the cached one"
 
 
 def test_a_filtered_cache_serves_only_its_clients_in_an_outage_and_is_no_source_of_a_restore(cluster, host):
@@ -290,8 +293,12 @@ def test_a_filtered_agent_works_with_the_library_the_relay_and_the_agent_of_rele
     reader = attach_vm(host, "new")
     wait_for_filter(host)
 
+    def create_old_pool(name):
+        pool = {"type": "pool.create", "name": name, "pg_count": 8, "size": 1, "placement_version": 1, "force": True}
+        return cluster.apply_command(pool)["epoch"]
+
     def check_readers(pool_name):
-        epoch = create_pool(cluster, pool_name)
+        epoch = create_old_pool(pool_name)
         expected_records = read_records(reader.wait_until_attached(), epoch)
         assert read_records(old_reader.wait_until_attached(), epoch) == expected_records
 
@@ -299,7 +306,7 @@ def test_a_filtered_agent_works_with_the_library_the_relay_and_the_agent_of_rele
     relay = cluster.add_relay("old")
     relay.start(OLD_PROGRAM)
     wait_until(lambda: "map_received" in relay.log_file.read_text(), "the relay's map")
-    reader.wait_for_epoch(create_pool(cluster, "listed"))
+    reader.wait_for_epoch(create_old_pool("listed"))
     host.agent.stop()
     host.agent.start()
     wait_for_filter(host, is_filtered=False)
