@@ -704,8 +704,8 @@ func (command DaemonReweight) MarshalJSON() ([]byte, error) {
 	return encodeCommand("daemon.reweight", fields(command))
 }
 
-// Remove a daemon's key for review after a restore, or put it back. The daemon keeps its data and its state. For
-// a new disk, use `daemon.replace`. Needs the role admin.
+// Remove a daemon's key for review after a restore, or put it back, or give a daemon without a key its first.
+// The daemon keeps its data and its state. For a new disk, use `daemon.replace`. Needs the role admin.
 type DaemonSetKey struct {
 	// The daemon id.
 	ID int64 `json:"id"`
@@ -1833,11 +1833,20 @@ type MemberStatus struct {
 	OfferedModule *string `json:"offered_module"`
 }
 
+type ObjectHash string
+
+const (
+	ObjectHashXxh64    ObjectHash = "xxh64"
+	ObjectHashRjenkins ObjectHash = "rjenkins"
+)
+
 type Override struct {
 	Pool string `json:"pool"`
 	PG   int64  `json:"pg"`
 	// The primary is first. Placement selects a daemon for each -1.
 	Daemons []int64 `json:"daemons"`
+	// It may break its pool's rule; absent otherwise.
+	Pinned *bool `json:"pinned,omitempty"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
 }
@@ -1867,9 +1876,11 @@ type OverrideSet struct {
 	// The PG number.
 	PG int64 `json:"pg"`
 	// Daemon ids, primary first.
-	Daemons   []int64 `json:"daemons"`
-	IfVersion *int64  `json:"if_version,omitempty"`
-	Force     *bool   `json:"force,omitempty"`
+	Daemons []int64 `json:"daemons"`
+	// Keep existing data where it is, even against the pool's rule or device class, until `balance run` releases it.
+	Pinned    *bool  `json:"pinned,omitempty"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
 }
 
 func (OverrideSet) isCommand() {}
@@ -1951,6 +1962,8 @@ type Pool struct {
 	CopiesPerSite *int64 `json:"copies_per_site,omitempty"`
 	// During a conversion: the PGs below this number are placed as before it.
 	PinnedPGCount *int64 `json:"pinned_pg_count,omitempty"`
+	// The hash of object names; absent for xxh64.
+	ObjectHash *ObjectHash `json:"object_hash,omitempty"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
 }
@@ -1967,7 +1980,7 @@ type PoolCreate struct {
 	Size *int64 `json:"size,omitempty"`
 	// Data and parity shards, instead of `size`.
 	Erasure *Erasure `json:"erasure,omitempty"`
-	// The id of a pool that a restore lost (default: one that was never used).
+	// The id of a pool that a restore lost, or an id above all so far (default: the next).
 	ID *int64 `json:"id,omitempty"`
 	// The number of replicas or shards that I/O requires, from 1 (erasure: `k`) to `size`.
 	MinSize *int64 `json:"min_size,omitempty"`
@@ -1983,8 +1996,10 @@ type PoolCreate struct {
 	CopiesPerSite *int64 `json:"copies_per_site,omitempty"`
 	// The version of the [placement function](placement.md#versions).
 	PlacementVersion *int64 `json:"placement_version,omitempty"`
-	IfVersion        *int64 `json:"if_version,omitempty"`
-	Force            *bool  `json:"force,omitempty"`
+	// The hash of object names: xxh64, the default, or rjenkins for a pool from Ceph.
+	ObjectHash *ObjectHash `json:"object_hash,omitempty"`
+	IfVersion  *int64      `json:"if_version,omitempty"`
+	Force      *bool       `json:"force,omitempty"`
 }
 
 func (PoolCreate) isCommand() {}

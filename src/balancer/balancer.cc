@@ -221,16 +221,62 @@ std::vector<PoolMovement> measure_changes(const RecordReader& records, std::span
   return compute_movement(changed_records);
 }
 
+// By pool index.
+std::vector<uint64_t> list_step_limits(const PgTable& table, double step_ratio) {
+  std::vector<uint64_t> limits;
+  limits.reserve(table.pools.size());
+  for (const PgTable::Pool& pool : table.pools) {
+    limits.push_back(compute_step_limit(uint64_t{pool.record->pg_count()} * pool.record->size(), step_ratio));
+  }
+  return limits;
+}
+
+bool is_releasable(const PgTable::Pg& pg) { return pg.is_pinned() && pg.is_movable; }
+
+// The copies that the removal of its override moves.
+size_t count_released_copies(const PgTable& table, const PgTable::Pg& pg) {
+  const bool is_erasure = table.pools[pg.pool_index].record->erasure_k() > 0;
+  size_t count = 0;
+  for (size_t index = 0; index < pg.daemon_indexes.size(); ++index) {
+    const DaemonId id = table.daemons[pg.daemon_indexes[index]].record->id();
+    count += is_erasure ? pg.computed_ids[index] != id : std::ranges::count(pg.computed_ids, id) == 0;
+  }
+  return count;
+}
+
+// The first step removes pinned overrides, at least one of each pool. The balancer's moves follow the last.
+Result<BalancePlan> plan_release(const RecordReader& records, const PgTable& table, double step_ratio) {
+  BalancePlan plan{.copy_count = table.copy_count, .deviation = table.get_max_deviation()};
+  const std::vector<uint64_t> limits = list_step_limits(table, step_ratio);
+  std::vector<uint64_t> step_counts(limits.size());
+  ChangedRecords released_records(records);
+  for (const PgTable::Pg& pg : table.pgs | std::views::filter(is_releasable)) {
+    const fb::Pool& pool = *table.pools[pg.pool_index].record;
+    released_records.set_record(map::make_override_key(pool.id(), pg.number), std::nullopt);
+    const size_t count = count_released_copies(table, pg);
+    plan.move_count += count;
+    uint64_t& step_count = step_counts[pg.pool_index];
+    if (step_count > 0 && step_count + count > limits[pg.pool_index]) continue;
+    step_count += count;
+    plan.step_move_count += count;
+    plan.step_changes.push_back({pool.name()->str(), pool.id(), pg.number, {}, pg.override_record->version()});
+  }
+  plan.step_movement = measure_changes(records, plan.step_changes);
+  const Result<BalancePlan> later_plan = plan_balance(released_records, step_ratio);
+  if (!later_plan) return later_plan.error();
+  plan.move_count += later_plan->move_count;
+  plan.final_deviation = later_plan->final_deviation;
+  return plan;
+}
+
 }  // namespace
 
 Result<BalancePlan> plan_balance(const RecordReader& records, double step_ratio) {
   Result<PgTable> table = PgTable::build_table(records);
   if (!table) return table.error();
+  if (std::ranges::any_of(table->pgs, is_releasable)) return plan_release(records, *table, step_ratio);
   BalancePlan plan{.copy_count = table->copy_count, .deviation = table->get_max_deviation()};
-  std::vector<uint64_t> remaining_counts;  // By pool index.
-  for (const PgTable::Pool& pool : table->pools) {
-    remaining_counts.push_back(compute_step_limit(uint64_t{pool.record->pg_count()} * pool.record->size(), step_ratio));
-  }
+  std::vector<uint64_t> remaining_counts = list_step_limits(*table, step_ratio);
   Balancer balancer(*table);
   std::set<uint32_t> changed_indexes;
   for (size_t max_count = SIZE_MAX; max_count > 0;) {

@@ -14,6 +14,7 @@ struct OverrideChange {
   uint32_t pg;
   std::vector<DaemonId> daemons;  // Empty if the override is removed.
   uint64_t previous_version;      // 0 if the PG has no override.
+  bool is_pinned = false;
 };
 
 struct BalancePlan {
@@ -29,7 +30,7 @@ struct BalancePlan {
 };
 
 // The first step moves at most `step_ratio` of each pool's copies, but at least one move or chain of moves if any is
-// needed.
+// needed. While pinned overrides can be released, it only removes those.
 Result<BalancePlan> plan_balance(const RecordReader& records, double step_ratio);
 
 }  // namespace clustermap::balancer

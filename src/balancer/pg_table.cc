@@ -113,7 +113,7 @@ Result<PgTable> PgTable::build_table(const RecordReader& records) {
 
 bool PgTable::can_move(const Pg& pg, uint32_t source, uint32_t target) const {
   const Pool& pool = pools[pg.pool_index];
-  if (!pg.is_movable || !is_eligible(daemons[target], pool)) return false;
+  if (!pg.is_movable || pg.is_pinned() || !is_eligible(daemons[target], pool)) return false;
   map::UsedDomains used_domains(pool.rule);
   used_domains.try_add(daemons[target].domains);
   return std::ranges::all_of(pg.daemon_indexes, [&](uint32_t index) {

@@ -39,6 +39,8 @@ struct PgTable {
     const fb::Override* override_record;   // Null if it has none.
     std::vector<DaemonId> computed_ids{};  // Its placement without the override, if it has one.
     bool has_moved = false;
+
+    bool is_pinned() const { return override_record != nullptr && override_record->is_pinned(); }
   };
 
   // Returns `limit_exceeded` for more than kMaxPgCount PGs.

@@ -25,7 +25,7 @@ std::vector<OverrideChange> list_pool_overrides(const RecordReader& records, con
     if (entry == nullptr || std::none_of(entry->daemons()->begin(), entry->daemons()->end(), is_selected)) return true;
     const auto placement = map::locate_pg(records, topology, pool, entry->pg());
     if (!placement) return true;
-    OverrideChange change{pool.name()->str(), pool.id(), entry->pg(), {}, entry->version()};
+    OverrideChange change{pool.name()->str(), pool.id(), entry->pg(), {}, entry->version(), entry->is_pinned()};
     for (const std::optional<DaemonId> id : placement->daemons) {
       if (id) change.daemons.push_back(*id);
     }
@@ -117,6 +117,7 @@ class WeightPath {
     }
     for (const OverrideChange& change : list_override_changes(index)) {
       fb::OverrideT entry;
+      entry.is_pinned = change.is_pinned;
       entry.daemons.assign(change.daemons.begin(), change.daemons.end());
       changed_records.set_record(map::make_override_key(change.pool_id, change.pg), map::encode_record(entry));
     }

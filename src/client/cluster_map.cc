@@ -212,12 +212,12 @@ Location ClusterMap::locate_object(std::string_view pool_name, std::string_view 
   const auto key = client::find_pool_key(require_section(*state_, Section::kPools), pool_name);
   if (!key) throw ClientError("not_found", fmt::format("epoch {} has no pool named {}", get_epoch(), pool_name));
   const fb::Pool& pool = *find_table<fb::Pool>(*state_, *key);
-  return locate_pool_pg(*state_, pool, map::compute_pg(object_name, pool.pg_count()));
+  return locate_pool_pg(*state_, pool, map::compute_pg(object_name, pool));
 }
 
 Location ClusterMap::locate_object(PoolId pool_id, std::string_view object_name) const {
   const fb::Pool& pool = require_pool(*state_, pool_id);
-  return locate_pool_pg(*state_, pool, map::compute_pg(object_name, pool.pg_count()));
+  return locate_pool_pg(*state_, pool, map::compute_pg(object_name, pool));
 }
 
 Location ClusterMap::locate_pg(PoolId pool_id, uint32_t pg) const {
@@ -226,7 +226,7 @@ Location ClusterMap::locate_pg(PoolId pool_id, uint32_t pg) const {
 
 PgMapping ClusterMap::get_object_mapping(PoolId pool_id, std::string_view object_name) const {
   const fb::Pool& pool = require_pool(*state_, pool_id);
-  return compute_mapping(*state_, pool, map::compute_pg(object_name, pool.pg_count()));
+  return compute_mapping(*state_, pool, map::compute_pg(object_name, pool));
 }
 
 PgMapping ClusterMap::get_pg_mapping(PoolId pool_id, uint32_t pg) const {

@@ -2,20 +2,22 @@
 
 #include <fmt/format.h>
 
-#include "controller/pg_locator.h"
-
 namespace clustermap::controller {
 namespace {
 
 // A warning is sent to every member each second.
 constexpr size_t kMaxNamedRangeCount = 256;
 
-bool breaks_rule(const RecordReader& records, const map::PlacementRule& rule, const map::DaemonList& daemons) {
+bool breaks_rule(const RecordReader& records, const fb::Pool& pool, const Result<map::Placement>& placement) {
+  const map::PlacementRule rule(pool);
   map::UsedDomains used_domains(rule);
-  return std::ranges::any_of(daemons, [&](const std::optional<DaemonId>& id) {
-    const auto* daemon = id ? map::find_decoded<fb::Daemon>(records, map::make_daemon_key(*id)) : nullptr;
-    return daemon != nullptr && !used_domains.try_add(map::hash_domains(*daemon));
-  });
+  return placement && std::ranges::any_of(placement->daemons, [&](const std::optional<DaemonId>& id) {
+           const auto* daemon = id ? map::find_decoded<fb::Daemon>(records, map::make_daemon_key(*id)) : nullptr;
+           if (daemon == nullptr) return false;
+           return (pool.device_class() != nullptr &&
+                   map::to_view(pool.device_class()) != map::to_view(daemon->device_class())) ||
+                  !used_domains.try_add(map::hash_domains(*daemon));
+         });
 }
 
 // Returns a text such as "1, 4-6, 9".
@@ -35,29 +37,54 @@ std::string format_pg_ranges(const std::vector<bool>& is_listed) {
 
 }  // namespace
 
+void PinnedPgChecker::find_pinned_overrides(const RecordReader& records) {
+  size_t count = 0;
+  records.scan_records(map::kOverridePrefix, std::exchange(next_override_key_, {}),
+                       [&](std::string_view key, std::string_view value) {
+                         if (++count > kMaxPlacementsPerCall) {
+                           next_override_key_ = key;
+                           return false;
+                         }
+                         const auto* entry = map::decode_record<fb::Override>(value);
+                         if (entry != nullptr && entry->is_pinned()) pools_.try_emplace(entry->pool_id());
+                         return true;
+                       });
+}
+
+bool PinnedPgChecker::check_pool(const RecordReader& records, PgLocator& locator, const fb::Pool& pool,
+                                 PinnedPool& state, size_t max_count) {
+  state.name = pool.name()->str();
+  state.is_pinned.resize(pool.pg_count());
+  state.is_violating.resize(pool.pg_count());
+  for (size_t count = std::min<size_t>(pool.pg_count(), max_count); count > 0; --count) {
+    if (state.next_pg >= pool.pg_count()) {
+      if (!std::exchange(state.has_pinned_pg, false)) return false;
+      state.next_pg = 0;
+    }
+    const uint32_t pg = state.next_pg++;
+    const auto entry = map::find_pg_override(records, pool, pg);
+    const bool is_pinned = map::is_pg_pinned(pool, pg) || (entry && entry->is_pinned);
+    state.has_pinned_pg |= is_pinned;
+    state.is_pinned[pg] = is_pinned;
+    state.is_violating[pg] = is_pinned && breaks_rule(records, pool, locator.locate_pg(pool, pg));
+  }
+  return true;
+}
+
 void PinnedPgChecker::check_pgs(const RecordReader& records) {
-  std::vector<const fb::Pool*> pinned_pools;
+  find_pinned_overrides(records);
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
-    // Otherwise version 1 obeys the pool's rule.
-    if (pool != nullptr && pool->pinned_pg_count() != 0 &&
-        (map::has_site_rule(*pool) || pool->failure_domain() > pool->pinned_failure_domain()))
-      pinned_pools.push_back(pool);
+    if (pool != nullptr && pool->pinned_pg_count() != 0) pools_.try_emplace(pool->id());
     return true;
   });
-  auto previous_pools = std::exchange(pools_, {});
+  if (pools_.empty()) return;
   PgLocator locator(records);
-  for (const fb::Pool* pool : pinned_pools) {
-    PinnedPool& state = pools_[pool->id()] = std::move(previous_pools[pool->id()]);
-    state.name = pool->name()->str();
-    state.is_violating.resize(pool->pinned_pg_count());
-    const map::PlacementRule rule(*pool);
-    for (size_t count = std::min(state.is_violating.size(), kMaxPlacementsPerCall / pinned_pools.size()); count > 0;
-         --count) {
-      if (state.next_pg >= state.is_violating.size()) state.next_pg = 0;
-      const Result<map::Placement> placement = locator.locate_pg(*pool, state.next_pg);
-      state.is_violating[state.next_pg++] = placement && breaks_rule(records, rule, placement->daemons);
-    }
+  const size_t max_count = kMaxPlacementsPerCall / pools_.size() + 1;
+  for (auto entry = pools_.begin(); entry != pools_.end();) {
+    const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(entry->first));
+    const bool is_kept = pool != nullptr && check_pool(records, locator, *pool, entry->second, max_count);
+    entry = is_kept ? std::next(entry) : pools_.erase(entry);
   }
 }
 
@@ -69,8 +96,10 @@ std::vector<pb::ReplicaStatus::Warning> PinnedPgChecker::list_warnings() const {
     pb::ReplicaStatus::Warning& warning = warnings.emplace_back();
     warning.set_code("pinned_pgs_break_rule");
     warning.set_message(fmt::format("{} of the {} pinned PGs of pool {} break its rule until they are released: {}",
-                                    count, pool.is_violating.size(), pool.name, format_pg_ranges(pool.is_violating)));
-    warning.set_remedy("wait for the conversion, or run `clustermapctl pool update --pinned-pg-count`");
+                                    count, std::count(pool.is_pinned.begin(), pool.is_pinned.end(), true), pool.name,
+                                    format_pg_ranges(pool.is_violating)));
+    warning.set_remedy(
+        "wait for the pool's conversion, or release its pinned overrides with `clustermapctl balance run`");
   }
   return warnings;
 }

@@ -6,8 +6,13 @@
 
 namespace clustermap::map {
 
-void BlockSelector::pin_daemon(size_t index, DaemonId id) {
-  if (const Daemon* daemon = topology_.find_daemon(id)) try_assign_daemon(index, *daemon);
+void BlockSelector::prefer_daemon(size_t index, DaemonId id) {
+  const Daemon* daemon = topology_.find_daemon(id);
+  if (daemon != nullptr && used_domains_.can_add(daemon->domains)) assign_daemon(index, *daemon);
+}
+
+void BlockSelector::pin_daemon(size_t index, const fb::Daemon& daemon) {
+  assign_daemon(index, {.domains = hash_domains(daemon), .id = daemon.id(), .is_up = daemon.up()});
 }
 
 void BlockSelector::select_remaining() {
@@ -28,12 +33,11 @@ void BlockSelector::select_remaining() {
   }
 }
 
-bool BlockSelector::try_assign_daemon(size_t index, const Daemon& daemon) {
-  if (!used_domains_.try_add(daemon.domains)) return false;
+void BlockSelector::assign_daemon(size_t index, const Daemon& daemon) {
+  used_domains_.add_domains(daemon.domains);
   daemons_[index] = daemon.id;
   if (daemon.is_up) up_[index] = daemon.id;
   if (is_erasure_) assigned_shard_mask_ |= uint64_t{1} << index;
-  return true;
 }
 
 bool BlockSelector::is_block_excluded(const Block& block) const {
@@ -132,7 +136,7 @@ void BlockSelector::assign_candidates() {
   for (size_t free_index = 0; !candidates.empty();) {
     const Candidate best = find_first_candidate(candidates);
     while (!is_erasure_ && daemons_[free_index]) ++free_index;
-    try_assign_daemon(is_erasure_ ? best.shard : free_index, *best.daemon);
+    assign_daemon(is_erasure_ ? best.shard : free_index, *best.daemon);
     if (used_domains_.is_full()) return;
     size_t count = 0;
     for (const Candidate candidate : candidates) {

@@ -23,7 +23,9 @@ class BlockSelector {
         up_(up) {}
 
   // Fixes the daemon at `index`, unless it is not in the topology or the rule forbids it beside the earlier ones.
-  void pin_daemon(size_t index, DaemonId id);
+  void prefer_daemon(size_t index, DaemonId id);
+  // Fixes `daemon`, which is in with nonzero weight, at `index` whatever the rule and its device class.
+  void pin_daemon(size_t index, const fb::Daemon& daemon);
   void select_remaining();
 
  private:
@@ -39,7 +41,7 @@ class BlockSelector {
   static constexpr size_t kMaxBatchSize = 2 * BlockTopologyView::kPageSize / BlockTopologyView::kBlockSize;
 
   static const Candidate& find_first_candidate(std::span<const Candidate> candidates);
-  bool try_assign_daemon(size_t index, const Daemon& daemon);
+  void assign_daemon(size_t index, const Daemon& daemon);
   bool is_shard_assigned(uint32_t shard) const { return (assigned_shard_mask_ >> shard & 1) != 0; }
   bool is_block_excluded(const Block& block) const;
   double estimate_draw_count() const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "map/block_selector.h"
+#include "map/jenkins_hash.h"
 #include "map/keys.h"
 #include "map/placement_ranking.h"
 #include "map/placement_score.h"
@@ -140,8 +141,8 @@ Status check_arguments(const TopologyView& topology, const fb::Pool& pool, uint3
                            "the unsupported placement_version " + std::to_string(pool.placement_version()));
   }
   if (pool.size() == 0 || pool.size() > kMaxPlacementSize || pool.failure_domain() > fb::FailureDomain::MAX ||
-      get_version_1_domain(pool) > fb::FailureDomain::Rack) {
-    return make_pool_error(ErrorCode::kMalformedRecord, pool, "an invalid size or failure_domain");
+      get_version_1_domain(pool) > fb::FailureDomain::Rack || pool.object_hash() > fb::ObjectHash::MAX) {
+    return make_pool_error(ErrorCode::kMalformedRecord, pool, "an invalid size, failure_domain or object_hash");
   }
   if (to_view(pool.device_class()) != topology.get_device_class()) {
     return make_pool_error(ErrorCode::kInvalidArgument, pool, "another device_class than the topology");
@@ -155,21 +156,29 @@ Status check_arguments(const TopologyView& topology, const fb::Pool& pool, uint3
   return {};
 }
 
-// `records` may be null if `override_ids` is empty.
+// `records` may be null if `entry` has no daemons.
 Placement compute_placement(const RecordReader* records, TopologyViews topology, const fb::Pool& pool, uint32_t pg,
-                            std::span<const uint32_t> override_ids) {
-  if (uses_version_1(pool, pg)) {
-    Selector selector(topology.hosts, pool, pg);
-    for (size_t index = 0; index < override_ids.size(); ++index) {
-      const auto* daemon = find_decoded<fb::Daemon>(*records, make_daemon_key(override_ids[index]));
+                            PgOverride entry) {
+  const auto pin_active_daemons = [&](auto& selector) {
+    for (size_t index = 0; index < entry.daemon_ids.size(); ++index) {
+      const auto* daemon = find_decoded<fb::Daemon>(*records, make_daemon_key(entry.daemon_ids[index]));
       if (daemon != nullptr && daemon->is_in() && daemon->weight() > 0) selector.pin_daemon(index, *daemon);
     }
+  };
+  if (uses_version_1(pool, pg)) {
+    Selector selector(topology.hosts, pool, pg);
+    pin_active_daemons(selector);
     return std::move(selector).select_remaining();
   }
   Placement placement{pg, DaemonList(pool.size()), DaemonList(pool.size()), std::nullopt};
   BlockSelector selector(topology.blocks, pool, compute_pg_seed(pool.id(), get_placement_pg(pool, pg)),
                          placement.daemons, placement.up);
-  for (size_t index = 0; index < override_ids.size(); ++index) selector.pin_daemon(index, override_ids[index]);
+  if (entry.is_pinned) {
+    pin_active_daemons(selector);
+  } else {
+    for (size_t index = 0; index < entry.daemon_ids.size(); ++index)
+      selector.prefer_daemon(index, entry.daemon_ids[index]);
+  }
   selector.select_remaining();
   placement.primary = find_first_daemon(placement.up);
   return placement;
@@ -198,10 +207,11 @@ Status add_temporary_acting_set(Placement& placement, const RecordReader& record
 
 }  // namespace
 
-uint32_t compute_pg(std::string_view object_name, uint32_t pg_count) {
+uint32_t compute_pg(std::string_view object_name, uint32_t pg_count, fb::ObjectHash object_hash) {
   // Linear hashing: an object whose PG does not exist yet belongs to that PG's parent.
   const uint64_t mask = std::bit_ceil(uint64_t{pg_count}) - 1;
-  const uint64_t pg = hash_name(object_name) & mask;
+  const uint64_t pg =
+      (object_hash == fb::ObjectHash::Rjenkins ? compute_jenkins_hash(object_name) : hash_name(object_name)) & mask;
   return static_cast<uint32_t>(pg < pg_count ? pg : pg & (mask >> 1));
 }
 
@@ -214,18 +224,18 @@ uint32_t get_placement_pg_count(const fb::Pool& pool) {
   return pool.placement_pg_count() == 0 ? pool.pg_count() : pool.placement_pg_count();
 }
 
-Result<std::span<const uint32_t>> find_override_ids(const RecordReader& records, const fb::Pool& pool, uint32_t pg) {
+Result<PgOverride> find_pg_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg) {
   auto value = records.find_record(make_override_key(pool.id(), pg));
   while (!value && pg >= get_placement_pg_count(pool)) {
     pg = compute_ancestor_pg(pg, pg);
     value = records.find_record(make_override_key(pool.id(), pg));
   }
-  if (!value) return std::span<const uint32_t>();
+  if (!value) return PgOverride();
   const auto* record = decode_record<fb::Override>(*value);
   if (record == nullptr) {
     return make_pool_error(ErrorCode::kMalformedRecord, pool, "a malformed override for pg " + std::to_string(pg));
   }
-  return std::span(record->daemons()->data(), std::min(record->daemons()->size(), pool.size()));
+  return PgOverride{{record->daemons()->data(), std::min(record->daemons()->size(), pool.size())}, record->is_pinned()};
 }
 
 Result<DaemonList> select_daemons(TopologyViews topology, const fb::Pool& pool, uint32_t pg) {
@@ -235,9 +245,9 @@ Result<DaemonList> select_daemons(TopologyViews topology, const fb::Pool& pool, 
 
 Result<Placement> locate_pg(const RecordReader& records, TopologyViews topology, const fb::Pool& pool, uint32_t pg) {
   if (const Status status = check_arguments(topology.hosts, pool, pg); !status) return status.error();
-  const auto override_ids = find_override_ids(records, pool, pg);
-  if (!override_ids) return override_ids.error();
-  Placement placement = compute_placement(&records, topology, pool, pg, *override_ids);
+  const auto entry = find_pg_override(records, pool, pg);
+  if (!entry) return entry.error();
+  Placement placement = compute_placement(&records, topology, pool, pg, *entry);
   if (const Status status = add_temporary_acting_set(placement, records, pool); !status) return status.error();
   return placement;
 }

@@ -29,7 +29,10 @@ struct Placement {
 };
 
 // Raising `pg_count` by one splits one PG and changes no other. Returns 0 if `pg_count` is 0.
-uint32_t compute_pg(std::string_view object_name, uint32_t pg_count);
+uint32_t compute_pg(std::string_view object_name, uint32_t pg_count, fb::ObjectHash object_hash = {});
+inline uint32_t compute_pg(std::string_view object_name, const fb::Pool& pool) {
+  return compute_pg(object_name, pool.pg_count(), pool.object_hash());
+}
 
 // Returns the PG that held the objects of `pg` while the pool had `pg_count` PGs. That is `pg` itself if it existed.
 uint32_t compute_ancestor_pg(uint32_t pg, uint32_t pg_count);
@@ -56,9 +59,12 @@ inline PlacementRule make_pg_rule(const fb::Pool& pool, uint32_t pg) {
   return uses_version_1(pool, pg) ? PlacementRule(pool.size(), get_version_1_domain(pool)) : PlacementRule(pool);
 }
 
-// Returns up to the pool's size of the daemons of the override that applies to `pg`, or none. Error:
-// `malformed_record`.
-Result<std::span<const uint32_t>> find_override_ids(const RecordReader& records, const fb::Pool& pool, uint32_t pg);
+struct PgOverride {
+  std::span<const uint32_t> daemon_ids;  // At most the pool's size.
+  bool is_pinned = false;
+};
+// Returns the override that applies to `pg`, or one without daemons. Error: `malformed_record`.
+Result<PgOverride> find_pg_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg);
 
 // Returns the daemons of `pg` without an override. `topology` must be that of the pool's device class.
 // Errors: `unsupported_version`, `malformed_record`, `invalid_argument`.

@@ -87,9 +87,13 @@ class UsedDomains {
   // Returns false, and changes nothing, if the rule forbids a daemon in `domains` or the PG is full.
   bool try_add(const DomainHashes& domains) {
     if (is_full() || !can_add(domains)) return false;
+    add_domains(domains);
+    return true;
+  }
+  // The PG must not be full.
+  void add_domains(const DomainHashes& domains) {
     domains_[count_] = rule_.get_domain(domains);
     sites_[count_++] = domains.site;
-    return true;
   }
   uint32_t get_count() const { return count_; }
   bool is_full() const { return count_ >= std::min(rule_.get_size(), kMaxPlacementSize); }

@@ -237,6 +237,10 @@ constexpr ItemField<fb::Pool> kPoolFields[] = {
     {{"pinned_pg_count", kInteger32, "During a conversion: the PGs below this number are placed as before it",
       kOptional},
      write_member<&fb::Pool::pinned_pg_count>},
+    {{"object_hash", kObjectHashChoice, "The hash of object names; absent for xxh64", kOptional},
+     [](FieldWriter& writer, const fb::Pool& pool) {
+       if (pool.object_hash() != fb::ObjectHash::Xxh64) writer.write_value(pool.object_hash());
+     }},
 };
 
 template <typename Table>
@@ -257,6 +261,8 @@ constexpr ItemField<fb::Override> kOverrideFields[] = {
     {{"pg", kInteger32}, write_member<&fb::Override::pg>},
     {{"daemons", kList<kShardDaemon>, "The primary is first. Placement selects a daemon for each -1"},
      write_override_daemons},
+    {{"pinned", kBoolean, "It may break its pool's rule; absent otherwise", kOptional},
+     write_member<&fb::Override::is_pinned>},
 };
 
 void write_acting_sets(FieldWriter& field_writer, const fb::ActingGroup& group) {

@@ -85,6 +85,9 @@ inline constexpr std::array<std::string_view, 7> kDownReasonNames = {
 inline constexpr size_t kMaxDownReporterCount = 4;
 
 inline constexpr ValueType kDownReasonChoice = make_choice_type("DownReason", kDownReasonNames);
+// Indexed by fb::ObjectHash.
+inline constexpr std::array<std::string_view, 2> kObjectHashNames = {"xxh64", "rjenkins"};
+inline constexpr ValueType kObjectHashChoice = make_choice_type("ObjectHash", kObjectHashNames);
 inline constexpr ValueType kRoleChoice = make_choice_type("Role", kRoleNames);
 inline constexpr ValueType kFailureDomainChoice = make_choice_type("FailureDomain", kFailureDomainNames);
 inline constexpr ValueType kAccessChoice = make_choice_type("Access", kAccessNames);

@@ -58,7 +58,7 @@ std::string_view hide_token_hash(std::string_view key) {
 }
 
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,
-                      std::span<const DaemonId> daemon_ids, bool counts_inactive) {
+                      std::span<const DaemonId> daemon_ids, OverrideCheck check) {
   if (pg >= pool.pg_count()) {
     return make_error(kFailedPrecondition, "pg", "pg ", pg, " is not less than the pool's pg_count ", pool.pg_count());
   }
@@ -74,7 +74,7 @@ Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_
     const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
     if (daemon == nullptr)
       return make_error(kNotFound, "daemons", "daemon ", static_cast<int32_t>(id), " does not exist");
-    if (!counts_inactive && !is_active(*daemon)) continue;
+    if (check == OverrideCheck::kPinned || (check == OverrideCheck::kActiveDaemons && !is_active(*daemon))) continue;
     if (!device_class.empty() && to_view(daemon->device_class()) != device_class) {
       return make_error(kFailedPrecondition, "daemons", "daemon ", id, " lacks the pool's device_class ", device_class);
     }

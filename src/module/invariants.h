@@ -19,10 +19,12 @@ Status check_stored_record(const HostRecords& records, std::string_view key,
 // Returns the part of `key` that an error may name.
 std::string_view hide_token_hash(std::string_view key);
 
+// How much of its pool's rule and device class an override must obey.
+enum class OverrideCheck { kAllDaemons, kActiveDaemons, kPinned };
+
 // Checks that `daemon_ids` can be the override of `pg`. The error names the field of override.set that is at fault.
-// Without `counts_inactive`, it ignores the daemons that placement replaces anyway.
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,
-                      std::span<const DaemonId> daemon_ids, bool counts_inactive = true);
+                      std::span<const DaemonId> daemon_ids, OverrideCheck check = OverrideCheck::kAllDaemons);
 // Whether the overrides of a pool must all pass check_override(). Placement version 2 replaces each daemon that breaks
 // the rule, and a pending cleanup deletes such an override.
 bool has_strict_overrides(const RecordReader& records, PoolId pool_id);

@@ -30,10 +30,11 @@ Status schedule_cleanup(Transaction& transaction, PoolId pool_id, uint32_t next_
 Status delete_obsolete_override(Transaction& transaction, const fb::Pool* pool, std::string_view key,
                                 std::string_view value) {
   const auto* entry = map::decode_record<fb::Override>(value);
-  const bool is_valid =
-      pool != nullptr && entry != nullptr &&
-      check_override(transaction, *pool, entry->pg(), {entry->daemons()->data(), entry->daemons()->size()},
-                     /*counts_inactive=*/pool->placement_version() == 1);
+  if (pool == nullptr || entry == nullptr) return transaction.delete_record(key);
+  OverrideCheck check = pool->placement_version() == 1 ? OverrideCheck::kAllDaemons : OverrideCheck::kActiveDaemons;
+  if (entry->is_pinned()) check = OverrideCheck::kPinned;
+  const Status is_valid =
+      check_override(transaction, *pool, entry->pg(), {entry->daemons()->data(), entry->daemons()->size()}, check);
   return is_valid ? Status() : transaction.delete_record(key);
 }
 

@@ -230,6 +230,7 @@ class OverrideSet(TypedDict):
     pool: str
     pg: int
     daemons: list[int]
+    pinned: NotRequired[bool]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 
@@ -250,6 +251,9 @@ class Erasure(TypedDict):
 FailureDomain = Literal["host", "rack", "site"]
 
 
+ObjectHash = Literal["xxh64", "rjenkins"]
+
+
 class PoolCreate(TypedDict):
     type: Literal["pool.create"]
     name: str
@@ -264,6 +268,7 @@ class PoolCreate(TypedDict):
     sites: NotRequired[list[str]]
     copies_per_site: NotRequired[int]
     placement_version: NotRequired[int]
+    object_hash: NotRequired[ObjectHash]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 

@@ -201,13 +201,17 @@ class Pool(Record):
     copies_per_site: _UInt32 = 0
     pinned_pg_count: _UInt32 = 0
     pinned_failure_domain: _FailureDomain = "host"
+    object_hash: Annotated[str, _make_scalar_reader("B", convert=("xxh64", "rjenkins").__getitem__)] = "xxh64"
 
 
 @dataclass(frozen=True)
 class Override(Record):
+    """2**32 - 1 in `daemons` leaves that element to placement."""
+
     pool_id: _UInt32
     pg: _UInt32
     daemons: Annotated[tuple[int, ...], _make_vector_reader("I")]
+    is_pinned: _Bool = False
 
 
 @dataclass(frozen=True)

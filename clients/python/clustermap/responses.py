@@ -89,6 +89,7 @@ class Override(TypedDict):
     pool: str
     pg: int
     daemons: list[int]
+    pinned: NotRequired[bool]
     version: int
 
 
@@ -108,6 +109,7 @@ class Pool(TypedDict):
     sites: NotRequired[list[str]]
     copies_per_site: NotRequired[int]
     pinned_pg_count: NotRequired[int]
+    object_hash: NotRequired[commands.ObjectHash]
     version: int
 
 

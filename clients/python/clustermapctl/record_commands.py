@@ -13,9 +13,9 @@ _WRITTEN_FIELDS = {
     "attribute": "value",
     "client": "public_keys pools sections",
     "daemon": "host rack weight device_class public_key",
-    "override": "daemons",
+    "override": "daemons pinned",
     "pool": "pg_count id size erasure min_size failure_domain device_class quota_bytes sites copies_per_site "
-    "placement_version",
+    "placement_version object_hash",
     "relay": "address rack",
 }
 # A command that omits one of these fields keeps its value.

@@ -33,6 +33,7 @@ void append_override_commands(Json::array_t& commands, std::span<const balancer:
                                                {"pg", change.pg},
                                                {"if_version", change.previous_version}});
     if (!change.daemons.empty()) command["daemons"] = change.daemons;
+    if (change.is_pinned) command["pinned"] = true;
   }
 }
 

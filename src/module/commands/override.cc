@@ -1,9 +1,22 @@
 #include "map/acting_sets.h"
+#include "map/copies.h"
 #include "module/commands/table.h"
 #include "module/invariants.h"
 
 namespace clustermap::module {
 namespace {
+
+// The guards find a pool's copies by the device classes that it has had.
+Status record_pinned_classes(Transaction& transaction, const fb::Pool& record, std::span<const DaemonId> daemon_ids) {
+  if (record.device_class() == nullptr) return {};
+  fb::PoolT pool = map::unpack_record(record);
+  for (const DaemonId id : daemon_ids) {
+    const auto* daemon = map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
+    const std::string device_class(daemon == nullptr ? pool.device_class : map::to_view(daemon->device_class()));
+    if (std::ranges::count(pool.former_classes, device_class) == 0) map::record_former_class(pool, device_class);
+  }
+  return transaction.put_record(map::make_pool_key(pool.id), pool);
+}
 
 Status set_override(Transaction& transaction, const Command& command) {
   const auto pool = get_pool(transaction, command.fields.get_text("pool"), "pool");
@@ -14,7 +27,12 @@ Status set_override(Transaction& transaction, const Command& command) {
   for (const JsonValue& id : command.fields.get_member("daemons").children) entry.daemons.push_back(id.number);
   const std::string key = map::make_override_key(entry.pool_id, entry.pg);
   RETURN_IF_ERROR(check_record_version<fb::Override>(transaction, command, key));
-  RETURN_IF_ERROR(check_override(transaction, **pool, entry.pg, entry.daemons));
+  entry.is_pinned = command.fields.get_number("pinned") != 0;
+  if (entry.is_pinned && (*pool)->placement_version() == 1)
+    return make_error(kFailedPrecondition, "pinned", "pinned needs a pool with placement_version 2");
+  RETURN_IF_ERROR(check_override(transaction, **pool, entry.pg, entry.daemons,
+                                 entry.is_pinned ? OverrideCheck::kPinned : OverrideCheck::kAllDaemons));
+  if (entry.is_pinned) RETURN_IF_ERROR(record_pinned_classes(transaction, **pool, entry.daemons));
   return transaction.put_record(key, entry);
 }
 
@@ -29,6 +47,7 @@ Status remove_override(Transaction& transaction, const Command& command) {
 
 void estimate_set_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
   estimate.add_references(fields.get_member("daemons").children.size());
+  if (fields.has_member("pinned")) estimate.add_references(2 * fields.get_member("daemons").children.size() + 10);
 }
 
 // Sets the `number` of each -1 to map::kNoDaemon.
@@ -53,6 +72,9 @@ constexpr Field kSetFields[] = {
     {"pool", kName, "The pool name"},
     {"pg", kPgNumber, "The PG number"},
     {"daemons", kOverrideDaemons, "Daemon ids, primary first"},
+    {"pinned", kBoolean,
+     "Keep existing data where it is, even against the pool's rule or device class, until `balance run` releases it",
+     kOptional},
 };
 
 constexpr CommandType kOverrideTypes[] = {

@@ -15,6 +15,9 @@
 namespace clustermap::module {
 namespace {
 
+// Ids are never reused, so one command must not use them up.
+constexpr uint32_t kMaxSkippedPoolIdCount = 10'000;
+
 // Half the replicas, rounded up, or one shard more than decoding needs if that leaves room for a failure.
 uint32_t compute_default_min_size(const fb::PoolT& pool) {
   if (pool.erasure_k == 0) return pool.size - pool.size / 2;
@@ -51,6 +54,7 @@ fb::PoolT make_pool(const JsonValue& fields) {
   pool.size = fields.get_number("size", pool.erasure_k + pool.erasure_m);
   pool.min_size = fields.get_number("min_size", compute_default_min_size(pool));
   set_pool_rule(pool, fields);
+  pool.object_hash = static_cast<fb::ObjectHash>(fields.get_number("object_hash"));
   pool.device_class = fields.get_text("device_class");
 #ifdef CLUSTERMAP_NEXT
   // A new optional field, and a changed default.
@@ -70,13 +74,15 @@ Status validate_creation(const JsonValue& fields) {
   return check_min_size(pool, kInvalidArgument);
 }
 
-// An explicit id recreates a pool that a restore lost.
+// An explicit id recreates a pool that a restore lost, or that another system had.
 Status check_reused_id(const HostRecords& records, const Command& command, PoolId last_pool_id) {
   const PoolId id = command.fields.get_number("id");
   if (records.find_record(map::make_pool_key(id)))
     return make_error(kAlreadyExists, "id", "pool id ", id, " is in use");
   if (id > last_pool_id) {
-    return make_error(kFailedPrecondition, "id", "no pool can have had id ", id, "; omit id to create a new pool");
+    if (id - last_pool_id <= kMaxSkippedPoolIdCount) return {};
+    return make_error(kFailedPrecondition, "id", "id ", id, " is more than ", kMaxSkippedPoolIdCount,
+                      " above the highest pool id so far, ", last_pool_id);
   }
   if (records.find_record(map::make_pool_cleanup_key(id)))
     return make_error(kFailedPrecondition, "id", "the overrides and grants of the pool with id ", id,
@@ -299,8 +305,8 @@ constexpr Field kPoolCreateFields[] = {
     {"pg_count", kInteger<1, kMaxPgCount>, "The number of PGs"},
     kSizeField,
     {"erasure", map::kErasure, "Data and parity shards, instead of `size`", kOptional},
-    {"id", kInteger<1, UINT32_MAX>, "The id of a pool that a restore lost (default: one that was never used)",
-     kOptional},
+    {"id", kInteger<1, UINT32_MAX>,
+     "The id of a pool that a restore lost, or an id above all so far (default: the next)", kOptional},
     kMinSizeField,
     {"failure_domain", map::kFailureDomainChoice,
      "Separates the replicas (default: rack if the class has daemons in `size` racks, otherwise host)", kOptional},
@@ -309,6 +315,8 @@ constexpr Field kPoolCreateFields[] = {
     kSitesField,
     kCopiesPerSiteField,
     kPlacementVersionField,
+    {"object_hash", map::kObjectHashChoice,
+     "The hash of object names: xxh64, the default, or rjenkins for a pool from Ceph", kOptional},
 #ifdef CLUSTERMAP_NEXT
     {"quota_tib", kInteger<0, 1000>, {}, kOptional},
 #endif

@@ -5,18 +5,19 @@
 namespace clustermap::module {
 namespace {
 
-// Returns the name of a field that gives `pool` a rule about sites, or an empty string.
-std::string_view find_site_rule_field(const fb::PoolT& pool) {
+// Returns the name of a field of `pool` that version 1 lacks, or an empty string.
+std::string_view find_version_2_field(const fb::PoolT& pool) {
   if (pool.failure_domain == fb::FailureDomain::Site) return "failure_domain";
+  if (pool.object_hash != fb::ObjectHash::Xxh64) return "object_hash";
   if (!pool.sites.empty()) return "sites";
   return pool.copies_per_site != 0 ? "copies_per_site" : "";
 }
 
 Status check_version_supports_rule(const fb::PoolT& pool) {
-  const std::string_view field = find_site_rule_field(pool);
+  const std::string_view field = find_version_2_field(pool);
   if (pool.placement_version > 1 || field.empty()) return {};
-  return make_error(kFailedPrecondition, field, "pool ", pool.name,
-                    " has placement_version 1, which knows no sites; set placement_version to 2 in this command");
+  return make_error(kFailedPrecondition, field, "pool ", pool.name, " has placement_version 1, which lacks this ",
+                    field, "; set placement_version to 2 in this command");
 }
 
 }  // namespace
@@ -54,7 +55,7 @@ Status select_placement_version(Transaction& transaction, const Command& command
   const bool is_first_pool =
       read_totals(transaction).last_pool_id == 0 && transaction.find_record(kCreatedWithPlacementV2Key);
   const bool has_version_2_default = is_feature_required(transaction, Feature::kPlacementV2) ||
-                                     !find_site_rule_field(pool).empty() ||
+                                     !find_version_2_field(pool).empty() ||
                                      (is_first_pool && !find_daemon_without(transaction, Feature::kPlacementV2));
   pool.placement_version = command.fields.get_number("placement_version", has_version_2_default ? 2 : 1);
   RETURN_IF_ERROR(check_version_supports_rule(pool));

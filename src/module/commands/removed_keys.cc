@@ -15,7 +15,8 @@ Status set_daemon_key(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(check_version(command, record->version()));
   const std::string_view old_key = map::to_view(record->public_key());
   const std::string_view new_key = command.fields.get_text("public_key", map::kRemovedPublicKey);
-  if (old_key != new_key && old_key != map::kRemovedPublicKey && new_key != map::kRemovedPublicKey) {
+  if (!old_key.empty() && old_key != new_key && old_key != map::kRemovedPublicKey &&
+      new_key != map::kRemovedPublicKey) {
     return make_error(kFailedPrecondition, "public_key", "the key of daemon ", id,
                       " is not removed; daemon.replace gives a new disk its key");
   }
@@ -32,7 +33,8 @@ constexpr Field kDaemonKeyFields[] = {
 constexpr CommandType kRemovedKeyTypes[] = {
     {.name = "daemon.set_key",
      .role = Role::kAdmin,
-     .summary = "Remove a daemon's key for review after a restore, or put it back",
+     .summary =
+         "Remove a daemon's key for review after a restore, or put it back, or give a daemon without a key its first",
      .details = "The daemon keeps its data and its state. For a new disk, use `daemon.replace`",
      .fields = kDaemonKeyFields,
      .example = R"({"id": 7})",

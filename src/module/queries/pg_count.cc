@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "map/copies.h"
 #include "map/placement.h"
 #include "map/placement_filter.h"
 #include "module/indexes.h"
@@ -23,8 +24,8 @@ class PgCounter {
     std::multimap<std::string, std::string> pools_by_class;
     records_.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
       const auto* pool = map::decode_record<fb::Pool>(value);
-      if (pool != nullptr && (pool->device_class() == nullptr ||
-                              map::to_view(pool->device_class()) == map::to_view(daemon_.device_class()))) {
+      // A pinned override may name a daemon of another class.
+      if (pool != nullptr && map::may_use_classes(*pool, std::array{map::to_view(daemon_.device_class())})) {
         pools_by_class.emplace(map::to_view(pool->device_class()), key);
       }
       return true;

@@ -101,9 +101,9 @@ class DrawnTopology {
     // Enough for the first attempt if the weights are equal, and the pool can use every daemon.
     int64_t time_limit =
         map::DrawSequence::get_mean_interval(shard_count) * 8 / (read_totals(records_).daemon_count + 1) + 1;
-    const auto override_ids = map::find_override_ids(records_, pool_, pg_);
-    RETURN_IF_ERROR(override_ids);
-    for (const DaemonId id : override_ids_ = *override_ids) add_daemon(id);
+    const auto entry = map::find_pg_override(records_, pool_, pg_);
+    RETURN_IF_ERROR(entry);
+    for (const DaemonId id : override_ids_ = entry->daemon_ids) add_daemon(id);
     list_blocks();
     for (; time_limit <= map::DrawSequence::get_end_time(shard_count); time_limit *= 3) {
       add_drawn_daemons(shard_count, time_limit);
@@ -181,8 +181,7 @@ Status read_placement(const Query& query) {
   const auto found_pool = get_pool(query.records, query.parameters.get_text("pool"), "pool");
   RETURN_IF_ERROR(found_pool);
   const fb::Pool& pool = **found_pool;
-  const uint32_t pg =
-      object == nullptr ? query.parameters.get_number("pg") : map::compute_pg(object->text, pool.pg_count());
+  const uint32_t pg = object == nullptr ? query.parameters.get_number("pg") : map::compute_pg(object->text, pool);
   if (pg >= pool.pg_count()) {
     return make_error(kInvalidParameter, "pg", "pg must be less than the pool's pg_count ", pool.pg_count());
   }

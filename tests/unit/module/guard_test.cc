@@ -234,7 +234,7 @@ TEST_F(GuardTest, OnlyTheIdOfALostPoolIsReusedWithoutForce) {
     return json{{"type", "pool.create"}, {"name", fmt::format("p{}", id)}, {"pg_count", 1}, {"size", 3}, {"id", id}};
   };
   EXPECT_EQ(apply_json(make_pool(1)), "already_exists id");
-  EXPECT_EQ(apply_json(make_pool(3)), "failed_precondition id");
+  EXPECT_EQ(apply_json(make_pool(10'003)), "failed_precondition id");
   const json deletion = R"({"type": "pool.delete", "name": "archive", "confirm": "archive"})"_json;
   map.apply_valid_command(deletion);
   expect_force_required(make_pool(2), "id");

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "base/system_keys.h"
+#include "map/copies.h"
 #include "map/keys.h"
 #include "map/placement.h"
 #include "unit/module/fixture.h"
@@ -104,6 +105,37 @@ TEST_F(PoolSiteTest, AnOverrideObeysTheRule) {
   EXPECT_EQ(apply_json(make_move(4, 1)), "applied");
   EXPECT_EQ(apply_json(make_move(3, 0)), "applied");
   EXPECT_THAT(list_field("/v1/overrides?pool=new", "pg"), ElementsAre(1));
+}
+
+TEST_F(PoolSiteTest, APoolFromAnotherSystemKeepsItsIdItsHashAndItsPinnedPgs) {
+  EXPECT_EQ(create_pool(R"("size": 3, "id": 20000)"), "failed_precondition id");
+  EXPECT_EQ(create_pool(R"("size": 3, "object_hash": "rjenkins", "placement_version": 1)"),
+            "failed_precondition object_hash");
+  ASSERT_EQ(create_pool(R"("size": 3, "id": 8, "object_hash": "rjenkins", "device_class": "hdd")"), "applied");
+  EXPECT_THAT(get_item("/v1/pools/new"),
+              has_members(R"({"id": 8, "object_hash": "rjenkins", "placement_version": 2})"));
+  EXPECT_EQ(map.run_query("/v1/placement?pool=new&object=a")["pg"], 0x4818 % 64);
+  json pin = {{"type", "override.set"}, {"pool", "volumes"}, {"pg", 1}, {"daemons", {0, 1, 2}}, {"pinned", true}};
+  EXPECT_EQ(apply_json(pin), "failed_precondition pinned");
+  pin["pool"] = "new";
+  const int pg_count = get_item("/v1/daemons/1")["pg_count"];
+  EXPECT_EQ(apply_json(pin), "applied");
+  EXPECT_EQ(get_item("/v1/daemons/1")["pg_count"], pg_count + 1);
+  EXPECT_EQ(apply_json(make_command("pool.update", "new", R"("failure_domain": "site")")), "applied");
+  EXPECT_EQ(list_placements("new")[1], json({0, 1, 2}));
+  // The guards must count on the pool's copy on daemon 1, which is an ssd.
+  const auto& pool = *clustermap::map::find_decoded<fb::Pool>(map.records, clustermap::map::make_pool_key(8));
+  EXPECT_TRUE(clustermap::map::may_use_classes(pool, std::array{std::string_view("ssd")}));
+  map.apply_valid_command(make_command("pool.create", "next", R"("size": 3)"));
+  EXPECT_EQ(get_item("/v1/pools/next")["id"], 9);
+}
+
+TEST_F(PoolSiteTest, ADaemonWithoutAKeyGetsItsFirst) {
+  json creation = make_daemon_creation(100, 100, 0);
+  creation.erase("public_key");
+  map.apply_valid_command(creation);
+  for (const auto& [seed, result] : {std::pair(100, "applied"), std::pair(101, "failed_precondition public_key")})
+    EXPECT_EQ(apply_json({{"type", "daemon.set_key"}, {"id", 100}, {"public_key", make_public_key(seed)}}), result);
 }
 
 TEST_F(PoolSiteTest, ChangesOfADaemonThatIsOutMoveNoOverriddenPg) {

@@ -258,6 +258,35 @@ TEST_P(Version2Test, AnOverrideCannotBreakTheRule) {
   }
 }
 
+TEST_P(Version2Test, APinnedOverrideKeepsItsDaemonsThatAreIn) {
+  pool.pg_count = 1;
+  update_daemons(0, 1, [](fb::DaemonT& daemon) { daemon.is_in = false; });
+  update_daemons(1, 2, [](fb::DaemonT& daemon) { daemon.device_class = "other"; });
+  fb::OverrideT entry = make_override(pool.id, 0, {});
+  while (entry.daemons.size() < pool.size) entry.daemons.push_back(entry.daemons.size());
+  entry.is_pinned = true;
+  put_object(records, entry);
+  const DaemonList daemons = compute_table()[0];
+  for (uint32_t index = 1; index < pool.size; ++index) EXPECT_EQ(daemons[index], index);
+  EXPECT_GE(daemons[0], 12U);
+}
+
+// The PGs are those of Ceph's osdmaptool.
+TEST(ObjectHashTest, RjenkinsAssignsObjectsAsCephDoes) {
+  const std::tuple<std::string_view, uint32_t, uint32_t> cases[] = {
+      {"rbd_data.1f2a3b4c5d6e.0000000000000abc", 32768, 0x33ca},
+      {"a", 32768, 0x4818},
+      {"elevenchars", 32768, 0x464c},
+      {"twelve-chars", 32768, 0x1082},
+      {"thirteen-char", 16384, 0x1841},
+      {"größe", 8192, 0x870},
+      {"exactly-twenty-four-char", 8192, 0xf28},
+      {"rbd_header.1f2a", 8192, 0x126c},
+  };
+  for (const auto& [name, pg_count, pg] : cases)
+    EXPECT_EQ(compute_pg(name, pg_count, fb::ObjectHash::Rjenkins), pg) << name;
+}
+
 TEST_P(Version2Test, APinnedPgAndItsChildrenStayWhereVersion1PlacesThem) {
   pool.placement_pg_count = kPgCount / 2;
   const Table converted = compute_table();
