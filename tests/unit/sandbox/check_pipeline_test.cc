@@ -38,6 +38,7 @@ class CheckPipelineTest : public testing::Test {
 
   static std::vector<std::string> make_scripts(size_t count, size_t first_value = 0) {
     std::vector<std::string> scripts;
+    scripts.reserve(count);
     for (size_t index = 0; index < count; ++index) scripts.push_back("put t/a " + std::to_string(first_value + index));
     return scripts;
   }
