@@ -19,6 +19,8 @@ The fault that marks a subject is already charged to that flow, and so are those
 principal whose faults of the last minute have over four subjects pays with its own flow, since it is then their common cause. No debt
 exceeds 30 s. An applied command clears its body but not its subject, because valid commands and poison may alternate.
 
+With the same workload, the slowest of 500 fences now takes 0.7 s (one run).
+
 **Limit.** Valid commands on a poisoned subject share the flow of the poison. The module of 0.5 declares no subject.
 
 **Tests.** `PoisonedSubjectTest` in `admission_queue_test.cc`, and
