@@ -86,7 +86,8 @@ void BarrierTable::schedule_update(feed::TimePoint time) {
 void BarrierTable::update_barriers() {
   if (entries_.empty() && processes_.get_pending_declarations().epoch == 0) return;
   const feed::TimePoint now = os::BootClock::now();
-  const ProcessSummary summary(processes_);
+  if (!summary_ || summary_->version != processes_.get_version()) summary_.emplace(processes_);
+  const ProcessSummary& summary = *summary_;
   // Daemons that the restored map lacks or shows as down may still serve, and another restore may replace this one.
   const bool is_map_restoring = is_restoring(replica_.get_state().records);
   for (auto entry = entries_.begin(); entry != entries_.end();) {

@@ -50,6 +50,7 @@ class BarrierTable {
 
   ReplicaClient& replica_;
   DaemonProcesses processes_;
+  std::optional<ProcessSummary> summary_;
   GrantHistory grants_;
   HeldEpochPoller poller_;
   PeeringChecks peering_checks_;

@@ -21,6 +21,7 @@ std::optional<DaemonId> parse_daemon_key(std::string_view key) {
 }  // namespace
 
 void DaemonProcesses::handle_snapshot(const EpochState& state, feed::TimePoint now) {
+  ++version_;
   for (const auto& [key, progress] : progress_index_) progress->held_epoch = 0;
   std::set<DaemonId> ids = undecodable_ids_;
   for (const auto& [id, process] : latest_) ids.insert(id);
@@ -57,6 +58,7 @@ DaemonProcesses::Confirmations DaemonProcesses::record_held_epochs(std::span<con
   for (const feed::HeldEpoch& daemon : daemons) {
     const auto entry = progress_index_.find(std::pair(daemon.daemon_id, daemon.instance_hash));
     if (entry == progress_index_.end() || daemon.epoch <= entry->second->held_epoch) continue;
+    ++version_;
     Progress& progress = *entry->second;
     const EpochNumber previous_epoch = std::exchange(progress.held_epoch, daemon.epoch);
     if (progress.boot_epoch == 0) continue;
@@ -69,8 +71,10 @@ DaemonProcesses::Confirmations DaemonProcesses::record_held_epochs(std::span<con
 }
 
 void DaemonProcesses::discard_stopped_processes(feed::TimePoint start_time) {
-  while (!recently_down_.empty() && recently_down_.front().down_time + kStopDelay <= start_time)
+  while (!recently_down_.empty() && recently_down_.front().down_time + kStopDelay <= start_time) {
     recently_down_.pop_front();
+    ++version_;
+  }
   if (progress_index_.size() > 2 * (latest_.size() + recently_down_.size() + declarations_.processes.size()))
     absl::erase_if(progress_index_, [](const auto& entry) { return entry.second.use_count() == 1; });
 }
@@ -97,6 +101,7 @@ void DaemonProcesses::update_declarations(feed::TimePoint now) {
     declarations_.epoch = declarations_.snapshot_epoch;
     for (Process& process : std::exchange(declarations_.processes, {})) {
       if (process.declaration_epoch <= held_epoch) {
+        ++version_;
         process.down_time = std::max(process.down_time, min_down_time);
         recently_down_.push_back(std::move(process));
       } else {
@@ -113,6 +118,7 @@ void DaemonProcesses::update_declarations(feed::TimePoint now) {
 
 // A record that does not decode counts as absent until its next write.
 void DaemonProcesses::update_daemon(const EpochState& state, DaemonId id, feed::TimePoint now) {
+  ++version_;
   const auto value = state.records.find_record(map::make_daemon_key(id));
   const auto* daemon = value ? map::decode_record<fb::Daemon>(*value) : nullptr;
   undecodable_ids_.erase(id);

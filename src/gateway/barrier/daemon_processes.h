@@ -69,6 +69,8 @@ class DaemonProcesses {
   // Processes that went down before this time may be missing from get_recently_down().
   feed::TimePoint get_gap_time() const { return gap_time_; }
   const PendingDeclarations& get_pending_declarations() const { return declarations_; }
+  // Changes with any process, held epoch or list of processes.
+  uint64_t get_version() const { return version_; }
 
  private:
   void update_daemon(const EpochState& state, DaemonId id, feed::TimePoint now);
@@ -83,6 +85,7 @@ class DaemonProcesses {
   std::deque<Process> recently_down_;
   feed::TimePoint gap_time_{};
   PendingDeclarations declarations_;
+  uint64_t version_ = 0;
 };
 
 }  // namespace clustermap::gateway

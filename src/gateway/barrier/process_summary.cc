@@ -22,6 +22,7 @@ ProcessSummary::StopGroups group_stops(const auto& processes) {
 
 ProcessSummary::ProcessSummary(const DaemonProcesses& daemon_processes)
     : processes(daemon_processes),
+      version(processes.get_version()),
       recently_down(group_stops(processes.get_recently_down())),
       declared(group_stops(processes.get_pending_declarations().processes)) {
   for (const auto& [id, process] : processes.get_latest()) {

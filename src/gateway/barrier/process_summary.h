@@ -49,6 +49,7 @@ struct ProcessSummary {
   std::vector<PoolId> list_peering_pools(const RecordReader& records) const;
 
   const DaemonProcesses& processes;
+  uint64_t version;                          // Of `processes`.
   std::map<EpochNumber, UpGroup> up_groups;  // By the held epoch.
   std::map<EpochNumber, StaleGroup> stale_groups;
   StopGroups recently_down;

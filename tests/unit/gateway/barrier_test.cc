@@ -76,7 +76,16 @@ class BarrierTest : public testing::Test {
     return {state.epoch, state.epoch, start_time};
   }
 
-  ProcessSummary summarize() const { return ProcessSummary(processes); }
+  // As in BarrierTable, so every test also checks the version.
+  const ProcessSummary& summarize() const {
+    if (!summary || summary->version != processes.get_version()) summary.emplace(processes);
+    return *summary;
+  }
+
+  void restart_gateway() {
+    summary.reset();
+    processes = {};
+  }
 
   std::vector<PoolId> list_checked_pools(const Barrier& barrier) const {
     if (summarize().find_unconfirmed(barrier.get_epoch()).hash_sum == 0) return {};
@@ -88,6 +97,7 @@ class BarrierTest : public testing::Test {
   EpochState state;
   std::map<uint32_t, fb::DaemonT> daemons;
   DaemonProcesses processes;
+  mutable std::optional<ProcessSummary> summary;
 };
 
 TEST_F(BarrierTest, WaitsForNoTimeAfterAFirstBootOrAnOldFailure) {
@@ -213,7 +223,7 @@ TEST_F(BarrierTest, WaitsUntilEveryUpDaemonHoldsTheLostEpoch) {
   confirm_epoch(confirmed_barrier, 0, "a");
   EXPECT_THAT(confirmed_barrier.list_daemons_without_declaration(summarize()), IsEmpty());
 
-  processes = {};  // The gateway restarts.
+  restart_gateway();
   processes.handle_snapshot(state, now += 1h);
   const Barrier barrier = start_barrier(now);
   EXPECT_THAT(barrier.list_daemons_without_declaration(summarize()), ElementsAre(3, 4));
@@ -243,7 +253,7 @@ TEST_F(BarrierTest, WaitsForTheDeclarationsThatASnapshotMayHide) {
   for (const uint32_t id : {0, 1}) boot_daemon(id, "a", /*serves_by_peering=*/true);
   mark_down(0);
   change_daemon(0, [](fb::DaemonT& daemon) { daemon.instance_id.clear(); });
-  processes = {};  // The gateway restarts.
+  restart_gateway();
   processes.handle_snapshot(state, now);
   const Barrier barrier = start_barrier(now += 1min);
   record_held_epoch(1, "a", state.epoch - 1);

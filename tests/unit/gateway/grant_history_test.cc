@@ -19,7 +19,7 @@ class GrantHistoryTest : public testing::Test {
  protected:
   GrantHistoryTest() { history.handle_snapshot(state); }
 
-  void write_client(const std::string& name, std::optional<std::string> value) {
+  void write_client(const std::string& name, const std::optional<std::string>& value) {
     pb::EpochDelta& delta = deltas[++state.epoch];
     delta.set_epoch(state.epoch);
     add_write(*delta.mutable_writes(), map::make_client_key(name), value);
@@ -68,7 +68,8 @@ class GrantHistoryTest : public testing::Test {
   }
 
   GrantHistory make_history(size_t max_grant_count) {
-    return GrantHistory([this](auto request, auto on_reply) { answer_request(request, on_reply); }, max_grant_count);
+    return GrantHistory([this](const auto& request, const auto& on_reply) { answer_request(request, on_reply); },
+                        max_grant_count);
   }
 
   EpochState state;

@@ -38,6 +38,7 @@ TEST(HeldEpochsTest, SizeOfALaterAnswerDependsOnlyOnTheExceptions) {
   HeldEpochEncoder encoder;
   HeldEpochDecoder decoder;
   std::vector<HeldEpoch> daemons;
+  daemons.reserve(40'000);
   for (DaemonId id = 0; id < 40'000; ++id) daemons.push_back({id, id, id < 2 ? 0U : 5U});
   decoder.decode_epochs(kSource, encoder.encode_epochs(decoder.make_query(5), daemons));
   const pb::HeldEpochs answer = encoder.encode_epochs(decoder.make_query(5), daemons);

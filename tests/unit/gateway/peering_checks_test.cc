@@ -62,6 +62,7 @@ class PeeringChecksTest : public testing::Test {
 
   std::vector<bool> list_outcomes() const {
     std::vector<bool> outcomes;
+    outcomes.reserve(waiters.size());
     for (const Waiter& waiter : waiters) outcomes.push_back(waiter.check.result && waiter.check.result->count() == 0);
     return outcomes;
   }
@@ -71,7 +72,8 @@ class PeeringChecksTest : public testing::Test {
   DaemonProcesses processes;
   GrantHistory grants{nullptr};
   std::vector<std::pair<pb::ControllerQuery, PeeringChecks::AnswerHandler>> queries;
-  PeeringChecks checks{grants, [this](auto query, auto on_answer) { queries.emplace_back(query, on_answer); }, [] {}};
+  PeeringChecks checks{
+      grants, [this](const auto& query, const auto& on_answer) { queries.emplace_back(query, on_answer); }, [] {}};
   Barrier barrier{2, 2, now};
   std::vector<Waiter> waiters{{{.pool_ids = {1}}}, {{.pool_ids = {2}}}};
 };
