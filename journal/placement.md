@@ -1,6 +1,6 @@
 # Placement
 
-Status: current. Commit: 23474c9.
+Status: current for version 1; [version 2](placement-version-2.md) is the default. Commit: 23474c9.
 
 ## Problem
 
