@@ -167,7 +167,8 @@ std::vector<std::string> plan_pools(const MapSize& size, const RecordReader& rec
     const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_ids[index]));
     const std::string fields = fmt::format(R"("name":"{}","pg_count":{})", make_pool_name(index), size.pgs_per_pool);
     if (pool == nullptr) {
-      plan.add_command(fmt::format(R"({{"type":"pool.create",{},"size":3,"failure_domain":"{}"}})", fields, "rack"));
+      plan.add_command(fmt::format(R"({{"type":"pool.create",{},"size":3,"failure_domain":"{}"}})", fields,
+                                   size.site_count > 0 ? "site" : "rack"));
     } else if (pool->pg_count() < size.pgs_per_pool) {
       plan.add_command(fmt::format(R"({{"type":"pool.update",{}}})", fields));
     }

@@ -155,7 +155,7 @@ class Store(contextlib.ExitStack):
         for rack_index, site in enumerate(sites or ()):
             self.apply_command("rack.move", rack=f"rack{rack_index}", site=site)
         self.start_daemons()
-        failure_domain = "rack"
+        failure_domain = "site" if sites else "rack"
         self.apply_command("pool.create", name=POOL_NAME, pg_count=pg_count, size=3, failure_domain=failure_domain)
         self.pool_id = self.get_json(f"/v1/pools/{POOL_NAME}")["item"]["id"]
         self.apply_command("client.grant", name="vm", public_keys=[self.public_key], pools={POOL_NAME: "rw"})
