@@ -156,15 +156,19 @@ Status decide_damages(Selection& selection, const Evidence& evidence, bool accep
 void note_discarded_inputs(Selection& selection, const Evidence& evidence, const Inputs& candidates) {
   pb::Ancestry ancestry = read_ancestry(selection.state->records);
   (*ancestry.add_sources() = selection.ancestor).set_next_epoch(UINT64_MAX);
+  const auto is_lost = [&](const State& state) {
+    pb::MapPosition position;
+    position.set_generation(encode_generation(read_generation(state.records)));
+    position.set_epoch(state.epoch);
+    position.set_hash(state.hash);
+    return !descends_from(ancestry, position);
+  };
   Inputs discarded;
   for (const Input* input : list_current_inputs(evidence)) {
     // An unfinished restore has fed no subscriber, so no barrier has succeeded in it.
     if (std::ranges::count(candidates, input) > 0 || is_restoring(input->chosen.records)) continue;
-    pb::MapPosition position;
-    position.set_generation(encode_generation(get_generation(*input)));
-    position.set_epoch(input->chosen.epoch);
-    position.set_hash(input->chosen.hash);
-    if (!descends_from(ancestry, position)) discarded.push_back(input);
+    // A pending state may have been acknowledged.
+    if (is_lost(input->chosen) || std::ranges::any_of(input->pending, is_lost)) discarded.push_back(input);
   }
   if (discarded.empty()) return;
   selection.has_discarded_changes = true;

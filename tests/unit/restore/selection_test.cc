@@ -33,6 +33,14 @@ TEST(SelectionTest, IgnoredInputIsDiscardedOnlyIfItIsNewer) {
   EXPECT_FALSE(select_source(evidence, {.source_index = 1, .ignores_newer_inputs = true})->has_discarded_changes);
 }
 
+TEST(SelectionTest, IgnoredInputIsDiscardedIfOnlyItsPendingStateIsNewer) {
+  Evidence evidence{.inputs = {make_store("source", 4), make_store("ignored", 4)}};
+  const Decisions decisions{.source_index = 0, .ignores_newer_inputs = true};
+  EXPECT_FALSE(select_source(evidence, decisions)->has_discarded_changes);
+  evidence.inputs[1].pending.push_back(make_store("ignored", 5).chosen);
+  EXPECT_TRUE(select_source(evidence, decisions)->has_discarded_changes);
+}
+
 TEST(SelectionTest, DamageIsCoveredByAnIntactSourceWithItsLastEpoch) {
   Evidence evidence{.inputs = {make_store("damaged", 5), make_store("intact", 5)}, .damages = {{"a damage", 5}}};
   evidence.inputs[0].is_damaged = true;
