@@ -57,6 +57,18 @@ ext4 disk whose flushes never overlap.
 
 With flushes of 2 ms, the p99 fell from 30.8, 28.1 and 26.2 ms to 16.6, 15.9 and 15.9. etcd had 17.0, 16.4 and 16.7.
 
+On an idle machine of 32 cores, with the reference map, in three alternating runs of 10 s (5 s for the throughput):
+
+| | Before | After | etcd, beside the latter |
+| --- | --- | --- | --- |
+| Flushes of 10 ms, p99 | 148, 146, 148 | **26.1, 27.8, 27.4** | 95.0, 87.2, 89.9 |
+| The machine's disk, p50 | 3.65, 4.08, 4.38 | 3.23, 3.36, 3.89 | 1.71, 1.77, 1.78 |
+| The machine's disk, p99 | 7.4, 8.1, 8.6 | 6.9, 7.2, 13.3 | 3.0, 3.2, 3.0 |
+| Commands/s with 1,000 writers | 19,223, 19,539, 18,099 | 18,431, 16,800, 19,207 | |
+
+With slow flushes the p99 is 0.30 of etcd's. **On a fast disk it is still 2.4 times etcd's:** the second sync cost only about 0.5 ms
+there. The 13.3 ms was not traced. The median throughput is 4% lower, within the spread; each write up to 247 KiB is now written twice.
+
 The wrong guess was that concurrent syncs suffice. They do if delays are injected into `fsync()`, where they overlap perfectly. A trace on a device showed
 three more causes:
 
@@ -68,6 +80,8 @@ three more causes:
    which a power loss drops a record grows by twice the sync's duration, at most 250 ms.
 3. **The write-ahead log stopped filling itself with zeros,** because slow syncs make large writes. Each sync then needed a second
    flush for metadata, which made the writes larger still. It now also fills while it grows by less than 16 MiB/s.
+
+The row without the shared flush stands for one disk with another file system. Two slow disks, one of them for `data/`, were not measured.
 
 ## Release 0.5
 
