@@ -31,7 +31,7 @@ so it is asked for the oldest one that is pending; with the newest, a steady loa
 mocks answer at once, so real agents add their propagation. Every success is checked against what the mocks have confirmed. A
 barrier's time starts at its fence's scheduled send. Each figure is p50/p99 in milliseconds.
 
-One pair of runs, with `--rate 20 --count 32`. A second run of the old code did not finish its setup in time, and at 1,000 per second it had not finished after 200 s.
+One pair of runs, with `--rate 20 --count 32`. A second run of the old code was cut off by its time limit, and at 1,000 per second it had not finished after 200 s.
 
 | | Before | After |
 | --- | --- | --- |
