@@ -13,6 +13,7 @@ from clustermap.transport import quote_segment
 EXIT_UNHEALTHY = 9
 EXIT_UNKNOWN_TARGET = 10
 EXIT_MISSING_RECORDS = 11
+EXIT_DIFFERENT = 12
 
 
 class UsageError(Exception):

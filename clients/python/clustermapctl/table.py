@@ -8,7 +8,7 @@ from typing import Any
 
 from clustermapctl import arguments as shared
 from clustermapctl import bulk_import, completion, epochs, faults, keys, readiness, reads, record_history, undo
-from clustermapctl import backups, claims, values, views, writes
+from clustermapctl import backups, ceph_conversion, claims, desired_state, values, views, writes
 from clustermapctl import maintenance, restore, selection, steps, token_secrets
 from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
@@ -212,6 +212,7 @@ _CUSTOMIZATIONS = {
 }
 
 _ROUTINE = steps.OPERATIONS + maintenance.OPERATIONS + token_secrets.OPERATIONS
+_ROUTINE += desired_state.OPERATIONS + ceph_conversion.OPERATIONS
 
 _ACCESS = [
     _define_read(

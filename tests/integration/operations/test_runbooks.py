@@ -342,6 +342,14 @@ def test_running_cluster_moves_to_an_external_ca_and_gets_a_load_balancers_name(
     ssl.create_default_context(cafile=root_file).wrap_socket(connection, server_hostname="map.example.com").close()
 
 
+def test_ceph_cluster_is_moved_in(site):
+    site.run_runbook("install", slice(0, -1), hosts=site.format_hosts(1, 2, 3, 4, 5))
+    dumps = shutil.copytree(REPOSITORY_DIRECTORY / "tests/fixtures/ceph-72", site.directory / "ceph-dumps")
+    (dumps / "pg-mappings.txt").rename(dumps / "pg-dump")
+    site.run_runbook("move-from-ceph")
+    assert site.run_clustermapctl("placement archive --pg 0")["daemons"] == [13, 20, 50, 70, 30, 32, 40, 1, 46]
+
+
 def test_certificate_is_renewed_and_admin_token_is_recovered(site):
     site.install_cluster()
     assert "member-1" in site.run_runbook("renew-certificate", host=site.hosts[1], port=site.port + 2)

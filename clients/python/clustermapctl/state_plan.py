@@ -1,0 +1,187 @@
+"""Derives the commands that take the map to a desired state."""
+
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from clustermapctl.operation import UsageError
+from clustermapctl.record_commands import make_removal, plan_write
+from clustermapctl.record_names import format_record_name
+from clustermapctl.state_file import State, select_fields
+
+_WEIGHT_DECIMALS = 6
+_UNORDERED_FIELDS = ("public_keys", "sections", "sites")
+_IMMUTABLE_POOL_FIELDS = ("id", "erasure", "object_hash")
+# In any other field, null means that it is not managed.
+_NULLABLE_FIELDS = ("device_class", "rack", "sections", "sites", "copies_per_site")
+_DEPENDENT_KINDS = ("override", "flag", "attribute", "client")
+# What an item means by omitting these.
+_DEFAULT_VALUES = {
+    "sections": ["access", "pools", "topology"],
+    "pinned": False,
+    "needs_session_proofs": False,
+    "sites": [],
+    "copies_per_site": 0,
+    "object_hash": "xxh64",
+}
+
+
+class Step(NamedTuple):
+    record_name: str
+    command: Any
+
+    @property
+    def deletes_pool(self) -> bool:
+        return bool(self.command["type"] == "pool.delete")
+
+
+def _convert_item(kind: str, item: Any) -> dict[str, Any]:
+    fields = select_fields(kind, item)
+    if kind == "daemon" and not item["in"] and item["mark_in_on_boot"]:
+        # The service has marked it out, or it has never booted. Neither is the operator's choice.
+        del fields["in"]
+        fields |= {"in": True} if item["up_from_epoch"] else {}
+    return fields
+
+
+def _list_used_racks(items: State) -> set[str]:
+    return {item.get("rack") for kind in ("daemon", "relay", "agent") for item in items.get(kind, {}).values()}
+
+
+def select_desired_state(items: State) -> State:
+    """Omits what an orchestrator or a maintenance owns, and the site that an empty rack has kept."""
+    used_racks = _list_used_racks(items)
+    return {
+        kind: {
+            name: _convert_item(kind, item)
+            for name, item in items[kind].items()
+            if not item.get("owner") and not item.get("maintenance") and (kind != "rack" or item["rack"] in used_racks)
+        }
+        for kind in items
+    }
+
+
+def _normalize_value(name: str, value: Any) -> Any:
+    if value is None:
+        return _DEFAULT_VALUES.get(name)
+    if name == "weight":
+        return round(value, _WEIGHT_DECIMALS)
+    if name in _UNORDERED_FIELDS:
+        return sorted(value, key=str)
+    return str(value) if name == "value" else value
+
+
+def _find_differences(desired: Any, current: Any) -> dict[str, Any]:
+    return {
+        name: value
+        for name, value in desired.items()
+        if value != current.get(name) and (value is not None or name in _NULLABLE_FIELDS)
+        if _normalize_value(name, value) != _normalize_value(name, current.get(name))
+    }
+
+
+def _rename_pools(kind: str, item: Any, new_names: dict[str, str]) -> Any:
+    if field := {"pool": "name", "override": "pool"}.get(kind):
+        return item | {field: new_names.get(item[field], item[field])}
+    if kind == "client":
+        return item | {"pools": {new_names.get(name, name): access for name, access in item["pools"].items()}}
+    if kind == "attribute" and item["scope"].startswith("pool:") and item["scope"][5:] in new_names:
+        return item | {"scope": "pool:" + new_names[item["scope"][5:]]}
+    return item
+
+
+class _Planner:
+    def __init__(self, desired: State, items: State) -> None:
+        self._desired = desired
+        names_by_id = {item["id"]: item["name"] for item in items.get("pool", {}).values()}
+        self._new_pool_names = {
+            names_by_id[item["id"]]: item["name"]
+            for item in desired.get("pool", {}).values()
+            if names_by_id.get(item.get("id"), item["name"]) != item["name"]
+        }
+        for kind in items if self._new_pool_names else ():
+            renamed_items = [_rename_pools(kind, item, self._new_pool_names) for item in items[kind].values()]
+            items[kind] = {format_record_name(kind, item): item for item in renamed_items}
+        self._items = items
+        self._used_racks = _list_used_racks(items)
+        self._sites = {item["rack"]: item["site"] for item in desired.get("rack", {}).values()}
+
+    def rename_pools(self) -> Iterator[Step]:
+        for name, new_name in self._new_pool_names.items():
+            yield Step(f"pool {new_name}", {"type": "pool.update", "name": name, "new_name": new_name})
+
+    def remove_records(self, *kinds: str) -> Iterator[Step]:
+        for kind in kinds:
+            items = self._items[kind] if kind in self._desired else {}
+            extra_items = {name: item for name, item in items.items() if name not in self._desired[kind]}
+            for name in select_desired_state(self._items | {kind: extra_items})[kind] if extra_items else ():
+                command = make_removal(kind, extra_items[name])
+                # Meanwhile, an orchestrator may create a client of that name, or an operator a pool.
+                condition = {"if_version": extra_items[name]["version"]} if kind in ("client", "pool") else {}
+                yield Step(name, command | condition)
+
+    def move_racks(self, are_used: bool) -> Iterator[Step]:
+        """A rack can get a site only while it has a daemon, a relay or an agent."""
+        for step in self.write_records("rack"):
+            if (step.command["rack"] in self._used_racks) == are_used:
+                yield step
+
+    def move_hosts(self) -> Iterator[Step]:
+        desired_racks: dict[str, str] = {}
+        for name, item in self._desired.get("daemon", {}).items():
+            if desired_racks.setdefault(item["host"], item["rack"]) != item["rack"]:
+                racks = f"{desired_racks[item['host']]} and {item['rack']}"
+                raise UsageError(f"{name}: the file has the host {item['host']} in the racks {racks}")
+        current_racks = {item["host"]: item["rack"] for item in self._items.get("daemon", {}).values()}
+        for host, rack in desired_racks.items():
+            if current_racks.get(host, rack) != rack:
+                yield Step(f"host {host}", self._add_site({"type": "host.move", "host": host, "rack": rack}))
+        for name, item in self._items.get("daemon", {}).items():
+            self._items["daemon"][name] = item | {"rack": desired_racks.get(item["host"], item["rack"])}
+
+    def _add_site(self, command: Any) -> Any:
+        """A daemon must not be outside every site in between, even if the batch ends there."""
+        is_placed = command["type"] in ("daemon.create", "host.move") and command["rack"] in self._sites
+        return command | {"site": self._sites[command["rack"]]} if is_placed else command
+
+    def write_records(self, *kinds: str) -> Iterator[Step]:
+        for kind in kinds:
+            desired_items = list(self._desired.get(kind, {}).items())
+            if kind == "pool":  # An id below one that was used is unsafe.
+                desired_items.sort(key=lambda pair: pair[1].get("id") or float("inf"))
+            for name, desired in desired_items:
+                for command in self._plan_record(kind, name, desired):
+                    yield Step(name, self._add_site(command))
+
+    def _plan_record(self, kind: str, name: str, desired: Any) -> list[Any]:
+        if (item := self._items[kind].get(name)) is None:
+            is_marked = desired.get("in") is not None
+            return plan_write(kind, desired | {"in": desired.get("in"), "mark_in_on_boot": not is_marked}, None)
+        current = _convert_item(kind, item)
+        differences = _find_differences(desired, current)
+        if not differences:
+            return []
+        if kind == "pool" and (names := [field for field in _IMMUTABLE_POOL_FIELDS if field in differences]):
+            raise UsageError(f"{name}: {names[0]} is {current.get(names[0])} in the map, and cannot be changed")
+        key_commands = []
+        if kind == "daemon" and "public_key" in differences:
+            if current["public_key"]:
+                raise UsageError(f"{name}: the public_key differs, which means a new disk; use `daemon replace`")
+            key_commands = [{"type": "daemon.set_key", "id": item["id"], "public_key": desired["public_key"]}]
+        if kind == "pool" and "size" in differences and "min_size" not in desired:
+            del current["min_size"]  # The service then chooses it.
+        return key_commands + plan_write(kind, current | differences, current)
+
+
+def plan_steps(desired: State, items: State, prunes: bool) -> list[Step]:
+    """Modifies `items`, those of the map. A record is written after those it refers to, and deleted before them."""
+    planner = _Planner(desired, items)
+    return [
+        *planner.rename_pools(),
+        *(planner.remove_records(*_DEPENDENT_KINDS, "rack") if prunes else ()),
+        *planner.move_racks(are_used=True),
+        *planner.move_hosts(),
+        *planner.write_records("daemon", "relay", "agent"),
+        *planner.move_racks(are_used=False),
+        *planner.write_records("pool", *_DEPENDENT_KINDS),
+        *(planner.remove_records("pool", "daemon", "relay", "agent") if prunes else ()),
+    ]
