@@ -85,7 +85,7 @@ def test_pg_dump_keeps_the_acting_sets_and_fills_their_gaps(directory):
     assert daemons["volumes", 2][:2] == MAPPINGS["3.2"][:2] and daemons["archive", 0][1:] == shards[1:]
     hosts = {daemon["id"]: daemon["host"] for daemon in state["daemons"]}
     assert [len({hosts[item] for item in daemons[key]}) for key in [("volumes", 2), ("archive", 0)]] == [3, 9]
-    assert any("3.2, 8.0" in note and "lack" in note for note in state["notes"])
+    assert [note.split(": ")[-1] for note in state["notes"] if "lack a copy" in note] == ["3.2", "8.0"]
 
 
 def test_hosts_directly_under_the_root_share_a_rack(directory):
