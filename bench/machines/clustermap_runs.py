@@ -53,7 +53,7 @@ def start_members(machine: MachineRun, binary_directory: Path, setup_requests: R
     if group.is_coordinator:
         wait_until(lambda: request_leadership(machine), "the leadership of member 1")
         for path, body in setup_requests:
-            wait_until(lambda: send_request(machine, path, body), path)
+            wait_until(lambda: bool(send_request(machine, path, body)), path)
     group.wait_for_all()
     return process_group
 

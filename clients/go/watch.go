@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 )
 
 const (
@@ -176,7 +175,7 @@ func (watch *collectionWatch[Item]) listItems(ctx context.Context) (Update[Item]
 			return list, err
 		}
 		if query.Cursor == nil {
-			watch.query = ListEpochsQuery{Since: Pointer(page.Epoch + 1), Kind: &watch.kind}
+			watch.query = ListEpochsQuery{Since: Pointer(page.Epoch + 1), Kind: &watch.kind, Prefix: watch.prefix}
 		}
 		for _, data := range page.Items {
 			item, err := watch.decodeItem(data)
@@ -197,9 +196,6 @@ func (watch *collectionWatch[Item]) pollUpdates(ctx context.Context) ([]Update[I
 	for _, epoch := range epochs {
 		update := Update[Item]{Epoch: epoch.Epoch, Items: map[string]*Item{}}
 		for _, change := range epoch.Changes {
-			if watch.prefix != nil && !strings.HasPrefix(*change.Name, *watch.prefix) {
-				continue
-			}
 			if update.Items[*change.Name] = nil; change.Operation == "put" {
 				if update.Items[*change.Name], err = watch.decodeItem(change.Item); err != nil {
 					return nil, err
