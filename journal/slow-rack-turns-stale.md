@@ -1,6 +1,6 @@
 # Bulk writes let the slowest rack's daemons turn stale
 
-Status: current. Found by a model reading the journal and the manual.
+Status: superseded by `steady-rates.md`. Found by a model reading the journal and the manual.
 
 ## Symptom
 

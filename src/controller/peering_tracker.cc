@@ -18,6 +18,10 @@ size_t count_set_bytes(const map::DaemonList& daemons) {
   return daemons.empty() ? 0 : sizeof(uint8_t) + sizeof(uint16_t) + sizeof(DaemonId) * daemons.size();
 }
 
+bool is_batch_full(size_t pg_count, size_t byte_count) {
+  return pg_count >= PeeringTracker::kMaxBatchPgCount || byte_count >= PeeringTracker::kMaxBatchBytes;
+}
+
 // Appends an element to the field `changes` of pg.set_acting.
 void append_change(std::string& text, const map::ActingSet& change) {
   fmt::format_to(std::back_inserter(text), "{}{}/{}=", text.empty() ? "" : " ", change.pg, change.sequence);
@@ -173,7 +177,7 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
   std::string group_key;
   auto entry = request_keys_.lower_bound(next_key_);
   for (size_t visit_count = std::min(requests_.size(), 2 * kMaxBatchPgCount);
-       visit_count > 0 && changes.size() < kMaxBatchPgCount && byte_count < kMaxBatchBytes; --visit_count) {
+       visit_count > 0 && !is_batch_full(changes.size(), byte_count); --visit_count) {
     if (entry == request_keys_.end()) entry = request_keys_.begin();
     const RequestKey key = *entry;
     Request& request = requests_.at(key);
@@ -198,7 +202,7 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
     requests_.erase(key);
     entry = request_keys_.erase(entry);
   }
-  is_last_batch_full_ = changes.size() >= kMaxBatchPgCount || byte_count >= kMaxBatchBytes;
+  is_last_batch_full_ = is_batch_full(changes.size(), byte_count);
   next_key_ = entry == request_keys_.end() ? RequestKey() : *entry;
 
   std::map<std::pair<Kind, PoolId>, std::vector<map::ActingSet>> sets;

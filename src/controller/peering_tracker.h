@@ -66,8 +66,8 @@ class PeeringTracker {
 
     auto operator<=>(const RequestKey&) const = default;
     template <typename Hash>
-    friend Hash AbslHashValue(Hash hash,
-                              const RequestKey& key) {  // NOLINT(readability-identifier-naming): Abseil's name.
+    // NOLINTNEXTLINE(readability-identifier-naming): Abseil's name.
+    friend Hash AbslHashValue(Hash hash, const RequestKey& key) {
       return Hash::combine(std::move(hash), key.pool_id, key.pg, key.sender_id);
     }
   };
