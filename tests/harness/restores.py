@@ -57,18 +57,20 @@ def restore_cluster(
     kept_members: Iterable[Member] = (),
     member: Member | None = None,
     finishes: bool = True,
+    decides_pending_entries: bool = True,
 ) -> Any:
     """Kills all members, deletes the data directories of all but `kept_members`, and restores on `member`.
 
     That is by default the first. Starts the new generation's members, which replace `cluster.members`, and returns the
     printed summary with the field `warnings`. With `finishes`, it then accepts every loss and reinstates the admin
-    token. The flag `pause` stays set.
+    token. The flag `pause` stays set. Without `decides_pending_entries`, an entry that is not known to be chosen fails
+    the restore; with it, such entries are applied unless `arguments` has `--pending-entries`.
     """
     previous_token = cluster.admin_token
     cluster.kill_nodes()
     for lost_member in set(cluster.members) - set(kept_members):
         erase_member(lost_member, keeps_side_files=True)
-    if "--pending-entries" not in arguments:
+    if decides_pending_entries and "--pending-entries" not in arguments:
         # The kill may interrupt any command, including the controller's.
         arguments += ("--pending-entries", "apply")
     process = run_restore(member or cluster.members[0], *arguments)

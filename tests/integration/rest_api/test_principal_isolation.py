@@ -7,6 +7,7 @@ import pytest
 from harness import wait_until
 from harness.open_requests import open_connection, start_request
 from harness.replica_connection import make_daemon_command
+from harness.reporting_fleet import pause_process
 from harness.subscribers import boot_daemon, connect_daemon
 from harness.tokens import create_token
 
@@ -55,6 +56,27 @@ def test_waiting_barriers_take_no_slots_of_other_barriers_or_of_session_lists(me
         assert member.get(f"/v1/barrier?epoch={epoch}&timeout_ms=1").json["error"]["code"] == "barrier_timeout"
         cluster.apply_command({"type": "daemon.mark_down", "id": 0, "force": True})
         assert {connection.getresponse().status for connection in connections} == {200}
+
+
+def test_waiting_session_lists_leave_slots_for_other_principals(create_cluster):
+    (member,) = create_cluster(member_count=1, settings={"relay": {"process_count": 1}}).members
+    tokens = [create_token(member.cluster, name, "reader") for name in ("dashboard1", "dashboard2")]
+    target = "/v1/sessions?client=vm-1"
+
+    def is_each_token_limited():
+        with contextlib.ExitStack() as stack:
+            # All handshakes precede the first request, so that the requests arrive within the timeout of a list.
+            requests = [(token, open_connection(member)) for token in tokens for _ in range(80)]
+            # A list waits for this relay's answer until its timeout.
+            stack.enter_context(pause_process(member, "relay"))
+            for token, connection in requests:
+                stack.callback(connection.close)
+                connection.request("GET", target, headers={"Authorization": f"Bearer {token}"})
+            assert member.get(target).status == 200
+            return {token for token, connection in requests if connection.getresponse().status == 429} == set(tokens)
+
+    wait_until(lambda: member.get(target).json.get("complete"), "the relay's answer")
+    wait_until(is_each_token_limited, "the limit of each token")
 
 
 def test_slow_plan_yields_to_waiting_plan(member):

@@ -92,7 +92,7 @@ def test_later_input_decides_whether_an_entry_was_chosen(cluster, tmp_path, is_c
     else:
         inputs += ["--file", save_backup(cluster, tmp_path / "backup")]
     erase_member(cluster.members[0])
-    restore_cluster(cluster, *inputs)
+    restore_cluster(cluster, *inputs, decides_pending_entries=False)
     assert get_assigned_instances(cluster) == ["destination" if is_chosen else "source"]
 
 

@@ -200,7 +200,7 @@ TEST_F(PublicationControlTest, IgnoresAStalledRackAndASlowHost) {
 TEST_F(PublicationControlTest, IgnoresASlowHostWithMostOfItsRacksDaemons) {
   start_fleet(100'000, 2);
   for (size_t index = 0; index < 2; ++index) set_capacity(index, 2000);
-  EXPECT_GT(run_load(8s, 20).bulk_rate, 8500);
+  for (int period = 0; period < 2; ++period) EXPECT_GT(run_load(4s, 20).bulk_rate, 8500) << period;
   EXPECT_EQ(list_warnings(), "");
 }
 
