@@ -20,15 +20,15 @@ class DrawSequence {
   DrawSequence() = default;
   // `shard_count` is 1 for a replicated pool.
   DrawSequence(uint64_t pg_seed, uint64_t block_hash, uint32_t shard_count)
-      : state_(draw_bits(pg_seed, block_hash)), time_(compute_exponential_variate(state_)), shard_count_(shard_count) {}
+      : state_(draw_bits(pg_seed, block_hash)), time_(compute_interval(state_)), shard_count_(shard_count) {}
 
   // A lower bound of the time of a block's first draw, for one multiplication.
   static int64_t compute_first_time_bound(uint64_t pg_seed, uint64_t block_hash) {
-    return get_uniform_variate(draw_bits(pg_seed, block_hash));
+    return static_cast<int64_t>(get_uniform_variate(draw_bits(pg_seed, block_hash)));
   }
   // The mean interval between the draws of one id and one shard.
   static int64_t get_mean_interval(uint32_t shard_count) {
-    return kUnitVariate * BlockTopologyView::kBlockSize * shard_count;
+    return int64_t{kUnitVariate} * BlockTopologyView::kBlockSize * shard_count;
   }
   // The sequence ends here. Then each id and shard has one final draw, which bounds the cost of reaching a certain
   // daemon. A Poisson process has no memory, so the distribution stays exact.
@@ -36,7 +36,7 @@ class DrawSequence {
   static Draw compute_final_draw(uint64_t pg_seed, uint64_t block_hash, uint32_t shard_count, uint32_t offset,
                                  uint32_t shard) {
     const uint64_t index = shard * BlockTopologyView::kBlockSize + offset + 1;
-    const int64_t variate = compute_exponential_variate(mix_bits(draw_bits(pg_seed, block_hash) - index * kIncrement));
+    const int64_t variate = compute_interval(mix_bits(draw_bits(pg_seed, block_hash) - index * kIncrement));
     return {get_end_time(shard_count) + variate * BlockTopologyView::kBlockSize * shard_count, offset, shard};
   }
 
@@ -46,11 +46,12 @@ class DrawSequence {
     const uint64_t bits = mix_bits(state_ += kIncrement);
     const Draw draw{time_, static_cast<uint32_t>(bits % BlockTopologyView::kBlockSize),
                     static_cast<uint32_t>((bits >> 6 & UINT32_MAX) * shard_count_ >> 32)};
-    time_ += compute_exponential_variate(bits);
+    time_ += compute_interval(bits);
     return draw;
   }
 
  private:
+  static int64_t compute_interval(uint64_t bits) { return static_cast<int64_t>(compute_exponential_variate(bits)); }
   // These two are the generator SplitMix64.
   static constexpr uint64_t kIncrement = 0x9e3779b97f4a7c15;
   static uint64_t mix_bits(uint64_t bits) {
