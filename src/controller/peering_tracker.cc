@@ -202,7 +202,7 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
     requests_.erase(key);
     entry = request_keys_.erase(entry);
   }
-  is_last_batch_full_ = is_batch_full(changes.size(), byte_count);
+  full_batch_size_ = is_batch_full(changes.size(), byte_count) ? changes.size() : SIZE_MAX;
   next_key_ = entry == request_keys_.end() ? RequestKey() : *entry;
 
   std::map<std::pair<Kind, PoolId>, std::vector<map::ActingSet>> sets;
@@ -239,7 +239,8 @@ std::vector<PeeringTracker::Command> PeeringTracker::take_batch(EpochNumber epoc
     std::erase_if(superseded_requests_,
                   [now](const auto& entry) { return now - entry.second.time > PlacementHistory::kRetention; });
   }
-  const bool is_due = schedule_.is_batch_due(requests_.size() + confirmations_.size(), now) || is_last_batch_full_;
+  const bool is_due =
+      schedule_.is_batch_due(requests_.size() + confirmations_.size(), now) || requests_.size() >= full_batch_size_;
   if (!is_due || !submitted_kinds_.empty() || epoch < result_epoch_) return {};
   std::vector<Command> commands;
   const size_t confirmation_count = add_alive_command(commands, epoch, now);

@@ -110,7 +110,7 @@ class PeeringTracker {
   absl::btree_set<RequestKey> request_keys_;
   // A batch takes consecutive PGs from here on, so that a wave rewrites each group about once.
   RequestKey next_key_;
-  bool is_last_batch_full_ = false;  // Waiting would not enlarge the next.
+  size_t full_batch_size_ = SIZE_MAX;  // Of the last batch, if it was full. Waiting would not enlarge one of that size.
   std::map<DaemonId, Confirmation> confirmations_;
   std::vector<Kind> submitted_kinds_;
   // The records show the last batch from this epoch on.

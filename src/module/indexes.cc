@@ -30,9 +30,8 @@ bool has_same_location(const fb::Daemon& left, const fb::Daemon& right, bool com
 
 bool has_same_constraints(const fb::Pool& left, const fb::Pool& right) {
   const auto list_sites = [](const fb::Pool& pool) {
-    std::vector<std::string_view> sites;
-    for (size_t index = 0; index < flatbuffers::VectorLength(pool.sites()); ++index)
-      sites.push_back(to_view(pool.sites()->Get(index)));
+    std::vector<std::string_view> sites(flatbuffers::VectorLength(pool.sites()));
+    for (size_t index = 0; index < sites.size(); ++index) sites[index] = to_view(pool.sites()->Get(index));
     return sites;
   };
   return left.failure_domain() == right.failure_domain() && left.copies_per_site() == right.copies_per_site() &&

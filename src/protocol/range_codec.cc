@@ -78,6 +78,14 @@ Status add_client_writes(DeltaBuilder& builder, const EpochState& base, const pb
   return {};
 }
 
+// Removes the words that `word_mask` selects from the start of `words`.
+Status add_changed_words(DeltaBuilder& builder, const std::string& key, WordMask word_mask, std::string_view& words) {
+  const auto changed_words = take_bytes(words, std::popcount(word_mask) * kWordBytes);
+  if (!changed_words) return make_range_error("has too few words");
+  if (builder.try_add_words(key, word_mask, *changed_words)) return {};
+  return Error{ErrorCode::kHashMismatch, fmt::format("a range delta changes words that {:?} lacks", key)};
+}
+
 Status add_common_changes(DeltaBuilder& builder, std::string_view compressed) {
   if (compressed.empty()) return {};
   const std::optional<std::string> encoded = decompress_bytes(compressed);
@@ -103,11 +111,8 @@ Status add_common_changes(DeltaBuilder& builder, std::string_view compressed) {
       builder.add_write(key, std::nullopt);
     } else if (form == pb::RecordChanges::WORDS) {
       if (mask_index == changes.word_masks_size()) return make_range_error("has too few word_masks");
-      const WordMask word_mask = changes.word_masks(mask_index++);
-      const auto changed_words = take_bytes(words, std::popcount(word_mask) * kWordBytes);
-      if (!changed_words) return make_range_error("has too few words");
-      if (!builder.try_add_words(key, word_mask, *changed_words))
-        return Error{ErrorCode::kHashMismatch, fmt::format("a range delta changes words that {:?} lacks", key)};
+      if (Status status = add_changed_words(builder, key, changes.word_masks(mask_index++), words); !status)
+        return status;
     } else {
       const auto value = take_bytes(values, form - pb::RecordChanges::VALUE);
       if (!value) return make_range_error("has a truncated value");
