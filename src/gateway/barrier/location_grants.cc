@@ -45,7 +45,8 @@ void LocationGrants::count_grants(Value value, int change) {
   for (const std::string& scope : scopes) {
     for (const fb::Grant* grant : *client->grants()) {
       const auto entry = client_counts_->try_emplace({scope, PoolId{grant->pool_id()}}).first;
-      if ((entry->second += change) == 0) client_counts_->erase(entry);
+      entry->second += change;
+      if (entry->second == 0) client_counts_->erase(entry);
     }
   }
 }
