@@ -32,6 +32,10 @@ names the last commit that changed its substance.
 - [The first seal read a table file on the event loop](first-seal-read-a-table-file.md)
 - [The audit trail is searched by its highest timestamps](audit-search-by-highest-timestamp.md)
 - [Supporting one previous release](one-previous-release.md)
+- [One flush for each vote](member-journal.md)
+- [One rule replaces a slow leader](one-leader-rule.md)
+- [A flow's bytes in the log follow the commit latency](commit-window.md)
+- [An agent of 0.5 could not expose a rollback](claims-without-a-generation.md)
 
 ## Containing commands
 
@@ -52,6 +56,7 @@ names the last commit that changed its substance.
 - [The quarantine covers every decoding of a record](quarantine-at-the-decoder.md)
 - [A quarantined record is not an absent one](quarantined-record-is-not-absent.md)
 - [The library tries maps in a helper program](trials-in-a-helper-program.md)
+- [The check of the writes runs in groups, beside the executor](check-of-the-writes-in-groups.md)
 
 ## The map
 
@@ -79,6 +84,12 @@ names the last commit that changed its substance.
 - [A disk is erased in two steps](two-step-erasure.md)
 - [A restore excuses no disk](restore-excuses-no-disk.md)
 - [An import stores which commands it has applied](imports-store-their-commands.md)
+- [Placement version 2](placement-version-2.md)
+- [Sites, conversions and cleanups in the map](pool-conversion-and-cleanup.md)
+- [Fencing a host or a site](fencing-a-host-or-a-site.md)
+- [The controller keeps ahead of its notices](controller-at-scale.md)
+- [A missing heartbeat is no evidence](missing-heartbeats-are-no-evidence.md)
+- [Desired state is a comparison, and a Ceph cluster is a desired state](desired-state-and-ceph.md)
 
 ## Distribution
 
@@ -117,6 +128,11 @@ names the last commit that changed its substance.
 - [Trials copy no fences, and a reader keeps no replaced confirmation](reader-copies-and-retained-confirmations.md)
 - [Propagation counts what the map expects](propagation-counts-what-the-map-expects.md)
 - [The library has a private copy of OpenSSL](private-openssl.md)
+- [A VM host takes a filtered map, in rounds](filtered-maps.md)
+- [A burst slows only its own flow, and no single path slows any](steady-rates.md)
+- [Barriers share one table](barriers-share-one-table.md)
+- [Barriers for pools and clients, and confirmed stops](barriers-for-pools-and-clients.md)
+- [A watch costs nothing for an epoch that does not match it](watches-are-indexed.md)
 
 ## Network and operations
 
@@ -127,6 +143,8 @@ names the last commit that changed its substance.
 - [Packaging and the member list outside the log](packaging.md)
 - [An expiry fails closed](expiry-fails-closed.md)
 - [A refusal hid an applied command](refusal-of-a-repeated-request.md)
+- [Certificates from the operator's CA](external-ca.md)
+- [The Go client](go-client.md)
 
 ## Tests and measurement
 
@@ -149,6 +167,7 @@ names the last commit that changed its substance.
 - [A test of rollbacks, and of two election scenarios](testing-rollbacks-and-elections.md)
 - [Testing the witnesses](testing-the-witnesses.md)
 - [Retries of the example store add no load](retries-that-add-no-load.md)
+- [The cell on separate machines](cell-on-separate-machines.md)
 
 ## Bugs
 
@@ -550,3 +569,7 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [`undo` shortened a fence whose commit an outage had delayed](undo-shortened-a-delayed-fence.md)
 - [`undo` succeeded without restoring a field](undo-did-not-check-its-result.md)
 - [`undo` succeeded without restoring exactly its command](undo-was-inexact.md)
+- [A key that was denied during a hold stayed valid](denied-key-during-a-hold.md)
+- [A listening member greeted as fresh](greeting-of-a-listening-member.md)
+- [Poison for one client starved the fences of its principal](poison-starved-the-fences-of-its-principal.md)
+- [A primary answered a read after a restore, while its PG was expected to wait](primary-served-before-the-restored-map.md)
