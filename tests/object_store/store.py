@@ -220,15 +220,11 @@ class Store(contextlib.ExitStack):
         wait_until(is_clean, "clean PGs")
 
     @contextlib.contextmanager
-    def cut_off_daemon(self, daemon, forges_leases=False):
+    def cut_off_daemon(self, daemon):
         """Isolates it from its peers and marks it down. If it has an agent, it learns that only after up to 3 s."""
         self.network.isolate_daemons({daemon.id})
         flag = {"flag": "noup", "scope": f"host:host{daemon.id}"}
         self.apply_command("flag.set", **flag)
-        if forges_leases:
-            self.network.is_acknowledged_and_dropped = lambda request: (
-                request["type"] == "lease" and request["sender_id"] == daemon.id
-            )
         agent = daemon.agent
         if agent:
             agent.send_signal(signal.SIGSTOP)

@@ -147,12 +147,12 @@ def test_manual_runs_as_written(create_cluster):
     assert shell.returncode == 0 and [line for line in lines if line.startswith("ok")] == ["ok", "ok hello"]
 
 
-def read_from_deposed_primary(store, forges_leases=False):
+def read_from_deposed_primary(store):
     """No write is pending at that primary, so only its lease keeps it from answering."""
     store.start_daemons()
     store.client.write_object("object0")
     primary = store.get_primary("object0")
-    with store.cut_off_daemon(primary, forges_leases):
+    with store.cut_off_daemon(primary):
         # Its first map already has the new primary.
         Client(store).write_object("object0")
         primary.read_object("object0")
@@ -165,20 +165,47 @@ def test_deposed_primary_with_a_fresh_map_serves_no_stale_read(start_store):
     store.check_history()
 
 
+def read_from_primary_without_maps(store, forges_leases):
+    """Overwrites the object at the next primary, and returns the old one's response, or None if it got the new map."""
+    primary = store.get_primary("object0")
+    # A process that has once left its agent for a relay can no longer be cut off from the map.
+    primary.kill()
+    mark_daemons(store, "daemon.mark_down", [primary])
+    store.start_daemons()
+    store.wait_until_clean()
+    store.client.write_object("object0")
+    primary = store.get_primary("object0")
+    # An unanswered checkpoint, which is a write without objects, would block the primary's reads.
+    forged_types = ("write", "lease") if forges_leases else ("write",)
+    store.network.is_acknowledged_and_dropped = lambda request: (
+        request["type"] in forged_types and request["sender_id"] == primary.id
+    )
+
+    def try_read():
+        response = primary.read_object("object0")
+        final_errors = ["the daemon is not the primary"] + ([] if forges_leases else ["the lease has expired"])
+        return ("result" in response or response.get("error") in final_errors) and response
+
+    with primary.map_route.cut_off(), store.cut_off_daemon(primary):
+        # Without answers to its heartbeats, the primary would stop serving as soon as its map is stale.
+        is_isolated = store.network.is_held
+        store.network.is_held = lambda request: request["type"] != "heartbeat" and is_isolated(request)
+        Client(store).write_object("object0")
+        response = wait_until(try_read, "the response of the deposed primary")
+    return None if response == {"error": "the daemon is not the primary"} else response
+
+
+def test_deposed_primary_without_maps_is_stopped_by_its_lease(start_store):
+    store = start_store(has_only_agents=True)
+    response = wait_until(lambda: read_from_primary_without_maps(store, False), "a deposed primary", timeout_s=240)
+    assert response == {"error": "the lease has expired"}
+    store.check_history()
+
+
 def test_checker_detects_a_store_without_read_leases(start_store):
     store = start_store(has_only_agents=True)
-
-    def hide_lease(request, response):
-        if request["type"] == "query" and "result" in response:
-            response["result"]["lease_remaining_ms"] = 0
-
-    def find_stale_read():
-        """The primary answers only while it believes its map to be fresh, so it may take several attempts."""
-        store.network.alter_response = hide_lease
-        read_from_deposed_primary(store, forges_leases=True)
-        return find_violations(store.operations)
-
-    assert "object0" in wait_until(find_stale_read, "a stale read", timeout_s=240)[0]
+    wait_until(lambda: read_from_primary_without_maps(store, True), "a deposed primary", timeout_s=240)
+    assert "object0" in find_violations(store.operations)[0]
 
 
 def test_checker_detects_a_write_that_is_acknowledged_without_its_replicas(start_store):
