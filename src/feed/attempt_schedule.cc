@@ -21,11 +21,19 @@ constexpr size_t kStandaloneStandbyCandidates = 6;
 constexpr size_t kMaxSearchedRelays = 8;
 constexpr Duration kSearchInterval = 20ms;
 
+size_t get_max_attempt_count(const SubscriberTiming& timing) {
+  return AttemptSchedule::kMaxStandaloneAttempts + timing.max_member_attempts;
+}
+
 }  // namespace
 
 TimePoint AttemptSchedule::get_attempt_time(size_t open_attempt_count) const {
   if (goal_ == Goal::kNone) return TimePoint::max();
-  if (goal_ == Goal::kRebalance) return rebalance_endpoint_ ? attempt_time_ : TimePoint::max();
+  if (goal_ == Goal::kRebalance) {
+    // The attempts of an earlier goal may still be open.
+    const bool can_start = rebalance_endpoint_ && open_attempt_count < get_max_attempt_count(timing_);
+    return can_start ? attempt_time_ : TimePoint::max();
+  }
   if (goal_ == Goal::kSearch) return is_search_complete_ ? TimePoint::max() : search_time_;
   const TimePoint time = goal_ == Goal::kFeed ? attempt_time_ : std::max(attempt_time_, probe_time_);
   if (open_attempt_count == 0) return time;
@@ -52,7 +60,7 @@ std::optional<net::Endpoint> AttemptSchedule::start_attempt(const RelayOrder& or
   if (goal_ == Goal::kRebalance) return std::exchange(rebalance_endpoint_, std::nullopt);
   const auto is_tier_full = [&](RelayTier tier) {
     const size_t count = std::ranges::count(attempts, tier, std::bind_front(&RelayOrder::get_tier, &order));
-    return attempts.size() >= kMaxStandaloneAttempts + timing_.max_member_attempts ||
+    return attempts.size() >= get_max_attempt_count(timing_) ||
            count >= (tier == RelayTier::kMember ? timing_.max_member_attempts : kMaxStandaloneAttempts);
   };
   const auto is_excluded = [&](const net::Endpoint& endpoint) {

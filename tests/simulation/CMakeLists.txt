@@ -24,6 +24,7 @@ foreach(first_seed RANGE 1000000 1000399 50)
   add_test(NAME simulation.feed_seeds_from_${first_seed} COMMAND simulate --feed --first-seed ${first_seed} --seed-count 50)
 endforeach()
 add_test(NAME simulation.feed_snapshot_repeated_after_set_interest COMMAND simulate --feed --first-seed 1001291)
+add_test(NAME simulation.feed_rebalance_at_the_attempt_limit COMMAND simulate --feed --first-seed 1003233)
 
 add_subdirectory(feed_simulator)
 add_subdirectory(scenarios)
