@@ -1,5 +1,7 @@
 # A leader with a round trip of 1 to 5 s left every subscriber stale
 
+Status: replaced by [one rule](one-leader-rule.md).
+
 **Found by** a model testing consensus. Release 0.4 has it too.
 
 **Symptom.** Proxies raised the round trip between the leader and its four followers gradually, to 2.5 or 4 s. The leader stayed, and

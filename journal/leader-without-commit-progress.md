@@ -1,6 +1,6 @@
 # A leader that could not commit was never replaced
 
-Status: current. Found by a model testing consensus.
+Status: replaced by [one rule](one-leader-rule.md). Found by a model testing consensus.
 
 ## Symptom
 

@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import gc
 import itertools
+import signal
 import statistics
 import tempfile
 import time
@@ -85,6 +86,7 @@ def main() -> None:
     options = parser.parse_args()
     if options.duration <= RECOVERY_S or options.rate <= 0 or options.repeat_count < 1:
         parser.error(f"--duration must exceed {RECOVERY_S}, and --rate and --repeat-count must be positive")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the clusters are stopped.
     gc.disable()  # A collection would delay the load.
     create_network()
     system_types: list[type[System]] = [Clustermap] if options.no_peers else [Clustermap, Etcd]

@@ -78,6 +78,9 @@ class System(abc.ABC):
         return process
 
     def start_member(self, index: int) -> None:
+        # The roles of a killed member may still hold its ports.
+        list_command = ["ip", "netns", "pids", f"member-{index}"]
+        wait_until(lambda: not subprocess.check_output(list_command), f"the exit of member {index + 1}")
         command = ["nsenter", f"--net=/run/netns/member-{index}", *self.get_command(index)]
         self.processes[index] = self.start_process(command, f"member-{index + 1}")
 
