@@ -167,13 +167,19 @@ def test_largest_requests_and_deltas_reach_a_member_that_was_offline(cluster):
 
 
 def test_command_whose_result_exceeds_the_limit_fails_alone(member):
-    member.cluster.apply_command(POOL)
-    for batch_index in range(6):
-        grants = (GRANT | {"name": f"vm-{batch_index}-{index}", "pools": {"volumes": "rw"}} for index in range(1000))
-        member.cluster.apply_command(make_batch(grants))
+    ids = list(range(10))
+    member.cluster.apply_command(make_batch(DAEMON | {"id": index, "host": f"host{index}"} for index in ids))
+    member.cluster.apply_command(POOL | {"pg_count": 16_384, "size": 10, "placement_version": 1, "force": True})
+    override = {"type": "override.set", "pool": "volumes", "daemons": ids}
+    for first_pg in range(0, 12_000, 500):
+        member.cluster.apply_command(make_batch(override | {"pg": pg} for pg in range(first_pg, first_pg + 500)))
     for tested_member in member.cluster.members:
-        assert tested_member.send_command(make_pool_deletion("volumes")).json["status"] == "rejected"
-    assert member.get("/v1/clients/vm-0-0").json["item"]["pools"] == {"volumes": "rw"}
+        result = tested_member.send_command({"type": "daemon.remove", "id": 0, "force": True}).json
+        assert (result["status"], result["error"]["code"]) == ("rejected", "limit_exceeded")
+    assert member.get("/v1/overrides?limit=1").json["items"][0]["pg"] == 0
+    assert member.get("/v1/daemons/0?count_pgs=false").status == 200
+    member.cluster.apply_command(make_pool_deletion("volumes"))
+    wait_until(lambda: not member.get("/v1/overrides?limit=1").json["items"], "the deletion of the last override")
 
 
 def test_collections_of_zero_one_and_two_elements_are_formatted(member):
@@ -190,4 +196,5 @@ def test_collections_of_zero_one_and_two_elements_are_formatted(member):
 def test_pool_created_and_deleted_in_one_batch_is_in_no_delta(member):
     epoch = member.cluster.apply_command(make_batch([POOL, DAEMON, make_pool_deletion("volumes")]))["epoch"]
     assert list_items(member, "/v1/pools") == []
-    assert len(member.get(f"/v1/epochs/{epoch}").json["changes"]) == 1
+    # The first pool requires the feature of its placement version.
+    assert [change["kind"] for change in member.get(f"/v1/epochs/{epoch}").json["changes"]] == ["daemon", "feature"]
