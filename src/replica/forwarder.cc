@@ -34,6 +34,12 @@ size_t get_max_pending_bytes(const pb::ReplicaRequest::Submit& submit) {
   return kMaxPendingBytes + (std::ranges::all_of(submit.commands(), is_priority) ? kPriorityReserveBytes : 0);
 }
 
+// The answer to a removal, which is submitted alone, may also wait for its configuration.
+int get_commit_count(const pb::Forward& forward) {
+  const auto& commands = forward.submit().commands();
+  return commands.size() == 1 && commands[0].kind() == pb::Command::REMOVE_MEMBER ? 2 : 1;
+}
+
 // Also true if the leader has declined the attempt.
 bool is_refusal(const pb::ForwardReply& reply) {
   return std::ranges::all_of(reply.reply().answers(), &pb::SubmitAnswer::has_refused);
@@ -75,7 +81,8 @@ std::optional<pb::CommandError> Forwarder::find_reason_to_fail(const Submission&
       (leader_id == 0 || submission.decline_reason)) {
     return submission.decline_reason.value_or(make_no_quorum_error(context_.member_id));
   }
-  if (age >= context_.settings.result_timeout + kReplyTimeoutMargin + context_.slow_disk_margin) {
+  if (age >=
+      context_.settings.result_timeout + kReplyTimeoutMargin + context_.slow_disk_margin * get_commit_count(forward)) {
     return make_error(ErrorCode::kTimeout,
                       fmt::format("the leader sent no result within {} ms", age / milliseconds(1)));
   }

@@ -7,6 +7,20 @@ namespace {
 
 constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
 
+bool acknowledges_removal(const pb::SubmitAnswer& answer) {
+  return answer.result().kind() == pb::Command::REMOVE_MEMBER && !answer.result().has_error();
+}
+
+// If an even number of voters remains, each majority of them is also a majority of the previous configuration.
+bool may_need_removed_member(const Context& context) {
+  const pb::Command& change = context.sequencer.get_store().get_state().membership_change();
+  if (change.kind() != pb::Command::REMOVE_MEMBER) return false;
+  const auto is_remaining_voter = [&](const pb::PaxosMember& member) {
+    return !member.learner() && member.id() != change.member_id();
+  };
+  return std::ranges::count_if(context.core.get_configuration().members(), is_remaining_voter) % 2 == 1;
+}
+
 }  // namespace
 
 void Leadership::update_ballot() {
@@ -30,7 +44,7 @@ void Leadership::start_leader(bool may_start) {
   // It would take the retry of an applied command for a new one.
   if (context_.sequencer.get_store().get_history().lacks_request_ids()) return transfer_to_complete_member();
   if (!leader_ && !may_start) return;
-  if (!leader_) leader_.emplace(context_, std::bind_front(&Leadership::send_forward_reply, this));
+  if (!leader_) leader_.emplace(context_, std::bind_front(&Leadership::handle_leader_reply, this));
   leader_->get_proposer().finish_renewal();
 }
 
@@ -81,6 +95,26 @@ void Leadership::admit_forward(MemberId origin_id, pb::Forward forward, const Re
   reply.set_attempt(forward.attempt());
   *reply.mutable_declined() = std::move(*reason);
   send_forward_reply(origin_id, std::move(reply));
+}
+
+void Leadership::handle_leader_reply(MemberId origin_id, pb::ForwardReply reply) {
+  if (may_need_removed_member(context_) && std::ranges::any_of(reply.reply().answers(), acknowledges_removal)) {
+    deferred_replies_.push_back({origin_id, std::move(reply), context_.now});
+  } else {
+    send_forward_reply(origin_id, std::move(reply));
+  }
+}
+
+void Leadership::send_deferred_replies() {
+  if (may_need_removed_member(context_)) {
+    // The origin repeats an unanswered attempt, or reports the outcome as unknown.
+    std::erase_if(deferred_replies_, [this](const DeferredReply& deferred) {
+      return context_.now - deferred.deferral_time >= context_.settings.result_timeout + context_.slow_disk_margin;
+    });
+    return;
+  }
+  for (DeferredReply& deferred : std::exchange(deferred_replies_, {}))
+    send_forward_reply(deferred.origin_id, std::move(deferred.reply));
 }
 
 void Leadership::send_forward_reply(MemberId origin_id, pb::ForwardReply reply) {

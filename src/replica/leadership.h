@@ -30,11 +30,22 @@ class Leadership {
   void handle_installation(const Installation& installation);
   // Hands the leadership over, and later declines the waiting attempts, while the disk does not answer a lookup.
   void check_request_lookups();
+  // Call it after applying entries. A removal is acknowledged only once no quorum needs the removed member. The replies
+  // outlive the Leader, which ends when it has removed itself.
+  void send_deferred_replies();
 
   uint64_t get_ballot_change_count() const { return ballot_change_count_; }
   uint64_t get_ballot_renewal_count() const { return ballot_renewal_count_; }
 
  private:
+  struct DeferredReply {
+    MemberId origin_id;
+    pb::ForwardReply reply;
+    Duration deferral_time;
+  };
+
+  // As Leader::ReplyHandler.
+  void handle_leader_reply(MemberId origin_id, pb::ForwardReply reply);
   // As RequestLookup::Handler.
   void admit_forward(MemberId origin_id, pb::Forward forward, const RecordedResults* results);
   void send_forward_reply(MemberId origin_id, pb::ForwardReply reply);
@@ -45,6 +56,7 @@ class Leadership {
   Forwarder& forwarder_;
   std::optional<Leader> leader_;
   RequestLookup request_lookup_{context_, std::bind_front(&Leadership::admit_forward, this)};
+  std::vector<DeferredReply> deferred_replies_;
   paxos::Ballot ballot_ = context_.core.get_ballot();
   paxos::Ballot elected_ballot_ = ballot_;
   // The latest ballot in which this process was elected, and its last renewal.

@@ -249,6 +249,7 @@ void Node::handle_core_effects() {
   if (effects.write) write_log(*effects.write);
   drop_truncated_commands();
   for (const paxos::EntryPointer& entry : effects.chosen_entries) apply_chosen_entry(*entry, effects.messages);
+  leadership_.send_deferred_replies();
   send_messages(effects.messages);
   publication_.confirm_barriers(effects);
   if (effects.leader_replacement) log_replacement(*effects.leader_replacement);

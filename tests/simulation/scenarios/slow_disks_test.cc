@@ -53,6 +53,14 @@ TEST_P(SlowDisks, RemovalApplies) {
   EXPECT_TRUE(is_applied(client.submit_command(*followers[3], removal)));
 }
 
+TEST_P(SlowDisks, RemovalThatWaitsForItsConfigurationApplies) {
+  ASSERT_TRUE(run_command(*leader, make_member_command(pb::Command::REMOVE_MEMBER, followers[0]->get_id())).result);
+  slow_down_majority(4400ms);
+  scheduler.run_for(20s);
+  const pb::Command removal = make_member_command(pb::Command::REMOVE_MEMBER, followers[2]->get_id());
+  EXPECT_TRUE(is_applied(client.submit_command(*followers[3], removal)));
+}
+
 TEST_P(SlowDisks, StallAfterSlowSyncsEndsTheQuorum) {
   slow_down_majority(6400ms);
   for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(10min);
