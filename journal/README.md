@@ -573,3 +573,5 @@ One file for each: who found it, how it showed, its cause, its fix or the failed
 - [A listening member greeted as fresh](greeting-of-a-listening-member.md)
 - [Poison for one client starved the fences of its principal](poison-starved-the-fences-of-its-principal.md)
 - [A primary answered a read after a restore, while its PG was expected to wait](primary-served-before-the-restored-map.md)
+- [A removal is acknowledged when its configuration is chosen](removal-acknowledgement.md)
+- [A rebalance respects the limit of open attempts](rebalance-at-the-attempt-limit.md)

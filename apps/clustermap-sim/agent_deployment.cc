@@ -125,8 +125,13 @@ class AttachedSubscriber final : public Subscriber {
     if (is_stale && state_.is_current && std::exchange(host_.drops_cache, false)) host_.agent->restart_without_cache();
     if (is_stale == state_.is_current) recorder_.record_status(state_, !is_stale, is_stale);
     const client::Subscription::Failure& failure = subscription_->get_failure();
-    if (std::exchange(failure_count_, failure.count) != failure.count && failure.error) {
-      recorder_.record_disconnect(get_name(failure.error->code), failure.error->message);
+    // The library keeps only the latest failure, and only while it lasts.
+    while (failure_count_ < failure.count) {
+      if (++failure_count_ == failure.count && failure.error) {
+        recorder_.record_disconnect(get_name(failure.error->code), failure.error->message);
+      } else {
+        recorder_.record_disconnect("superseded", "the failure had ended or was replaced before it was read");
+      }
     }
   }
 

@@ -10,8 +10,8 @@ namespace clustermap::sim {
 namespace {
 
 // Causes of a disconnect that a correct service can give a valid subscriber.
-constexpr std::array<std::string_view, 5> kTransientCodes{"connection_closed", "connection_failed", "timeout",
-                                                          "overloaded", "unavailable"};
+constexpr std::array<std::string_view, 6> kTransientCodes{"connection_closed", "connection_failed", "timeout",
+                                                          "superseded",        "overloaded",        "unavailable"};
 // Bounds the work for a jump in epoch numbers, such as a restore causes.
 constexpr EpochNumber kMaxSkippedEpochs = 100'000;
 

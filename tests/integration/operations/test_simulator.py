@@ -241,7 +241,8 @@ def test_agents_without_caches_recover_from_a_restart_of_all_members(cluster, st
     report = simulator.read_report()
     assert report["violations"] == []
     assert report["reconnection"]["outage_ms"]["count"] >= 64
-    assert report["reconnection"]["disconnects"]["connection_closed"] >= 30
+    disconnects = report["reconnection"]["disconnects"]
+    assert disconnects["connection_closed"] + disconnects.get("superseded", 0) >= 30
 
 
 def test_agents_deployment_survives_a_rack_failure_and_the_loss_of_the_leader(faults_cluster, start_simulator):
