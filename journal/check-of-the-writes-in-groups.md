@@ -27,7 +27,9 @@ checked on the executor's thread, as before.
 
 - **Every published value is tried.** A value that a later command of the group replaces goes into a further set of records. Otherwise
   the result of a command would depend on its neighbors. A command that writes a pool has a set of its own, and each command keeps its
-  sample of PGs, which is placed on the map at the end of the group.
+  sample of PGs.
+- **The indexes and placement see every state.** A group is checked in steps, each of which ends with a command that writes a daemon,
+  a pool, an override, an acting set or a blocklist entry.
 - **The leader seals only a state that a worker has checked.** Members end their groups at different commands, so the flag is part of the
   result and outside the chain hash. The replicated state keeps that of the last installed result, for the next leader.
 - **A failure is attributed only to a single check.** A crash while any result is unchecked blames nobody. The next executor checks those
@@ -37,8 +39,24 @@ checked on the executor's thread, as before.
 The first design let a `Results` entry end only with a group. That can deadlock: a member runs a crashing command only after the earlier
 results are installed, and the timeout of a result starts only then. Now an entry may end anywhere, and only the seal waits.
 
-What differs from 0.5: the state at a seal may have been tried by one member instead of two, the others having tried a later one. A
-rejection that the leader imposes within a group is sealed on a map that only the canary tries.
+What differs from 0.5: admission and the API's view see a client or another record without an index on the whole map only at the end of its step.
+At a seal, one member instead of two may have tried that, or none after a rejection that the leader imposes within a group. Each value
+is still tried alone.
+
+### Checking only the net change applied poison
+
+The first version tried the whole map only at the end of a group. A model testing it paused some executors for 0.6 s, so that they had
+two commands in one group while the others checked them singly. Release 0.5 rejects the poison in each case.
+
+| The two commands | Result |
+| --- | --- |
+| Write a daemon, and replace that value, on which the index fails | Two paused workers saw only the net change and outvoted the others. The leader had sealed between the commands, so the canaries crashed on the second delta |
+| Mark a daemon in, on which placement fails, and delete the pool | Both applied. The member that had checked them singly reported `result_diverged` |
+| The same, and the second is rejected as `divergent` | The failing map was published |
+
+Ending a step only before a repeated key fixed the first row alone. The present steps cost the checking thread about 5 µs per command.
+On 8 cores of a busy machine, with the reference map, two alternating runs gave 6,312 and 7,460 commands/s without them, and 7,056 and 7,160
+with them. The figures below precede the steps.
 
 ## Gains
 

@@ -213,6 +213,12 @@ class NativeWriteCheck final : public sandbox::WriteCheck {
     for (const auto& set : list_isolated_sets(commands)) check_isolated_records(set);
   }
 
+  // The indexes are updated from the replaced value, and placement reads a record together with others.
+  bool is_order_sensitive(std::string_view key) const override {
+    return client::is_indexed_key(key) || key.starts_with(map::kOverridePrefix) ||
+           key.starts_with(map::kActingGroupPrefix);
+  }
+
   void index_map(const RecordReader& records) override {
     index_checker_ = std::make_unique<canary::IndexChecker>(records);
   }

@@ -64,6 +64,14 @@ bool needs_check(const pb::Command& command, const Writes& writes) {
   }
 }
 
+// Returns the number of `commands` up to and including the first that writes an order-sensitive key.
+size_t count_step_commands(const WriteCheck& check, CommandWrites commands) {
+  const auto is_order_sensitive = [&](const pb::Write& write) { return check.is_order_sensitive(write.key()); };
+  size_t count = 1;
+  while (count < commands.size() && std::ranges::none_of(*commands[count - 1], is_order_sensitive)) ++count;
+  return count;
+}
+
 }  // namespace
 
 Writes merge_published_writes(CommandWrites commands) {
@@ -130,12 +138,30 @@ void WriteCheckRunner::check_change(uint64_t command_index, CommandWrites comman
   if (published_writes.empty()) return;
   const Clock::time_point now = Clock::now();
   if (now < shared_state_->resume_time.load() || (!has_indexes_ && now < next_indexing_time_)) return discard_indexes();
-  WriteLayer layer;
-  for (const pb::Write& write : published_writes) layer.add_write(write);
-  const LayeredRecords previous(records.get_committed_records(), records.get_speculative_writes());
-  const LayeredRecords changed(previous, layer);
+  const LayeredRecords initial(records.get_committed_records(), records.get_speculative_writes());
   const microseconds limit = compute_cpu_limit(commands) +
                              std::min(kMaxCpuLimitForRecords, kCpuLimitPerRecord * records.get_size().record_count);
+  if (count_step_commands(*check_, commands) == commands.size())
+    return check_step(command_index, commands, published_writes, initial, limit);
+
+  // Another member's group may end at any of the commands, so an epoch may too, and a later command must
+  // not hide the failure of an earlier one.
+  WriteLayer checked_writes;
+  const LayeredRecords previous(initial, checked_writes);
+  while (!commands.empty()) {
+    const CommandWrites step = commands.first(count_step_commands(*check_, commands));
+    const Writes step_writes = merge_published_writes(step);
+    check_step(command_index, step, step_writes, previous, limit);
+    for (const pb::Write& write : step_writes) checked_writes.add_write(write);
+    commands = commands.subspan(step.size());
+  }
+}
+
+void WriteCheckRunner::check_step(uint64_t command_index, CommandWrites commands, const Writes& published_writes,
+                                  const RecordReader& previous, microseconds limit) {
+  WriteLayer layer;
+  for (const pb::Write& write : published_writes) layer.add_write(write);
+  const LayeredRecords changed(previous, layer);
   // A command is rejected only at its second fault, so the first one needs no baseline.
   const bool has_failed_before = command_index != 0 && shared_state_->failed_command_index == command_index;
 

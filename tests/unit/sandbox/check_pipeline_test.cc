@@ -104,5 +104,26 @@ TEST_F(CheckPipelineTest, AFailureOnTheWholeMapIsBlamedOnTheCommandThatCausesIt)
   EXPECT_EQ(apply_commands(scripts), 20);
 }
 
+TEST_F(CheckPipelineTest, TheReplacementOfAValueOfTheSameGroupIsChecked) {
+  std::vector<std::string> scripts = make_scripts(40);
+  scripts[24] = "put t/indexed irreplaceable";
+  scripts[25] = "put t/indexed other";
+  EXPECT_EQ(apply_commands(scripts), 25);
+}
+
+TEST_F(CheckPipelineTest, ALaterWriteOfAnotherKeyDoesNotHideAFailureOnTheWholeMap) {
+  std::vector<std::string> scripts = make_scripts(40);
+  scripts[24] = "put t/a same";
+  scripts[25] = "put t/indexed same";
+  EXPECT_EQ(apply_commands(scripts), 25);
+}
+
+TEST_F(CheckPipelineTest, EachStepOfAGroupContinuesFromThePreviousOne) {
+  std::vector<std::string> scripts = make_scripts(300);
+  for (size_t index = 0; index < scripts.size(); index += 3) scripts[index] = "put t/indexed v" + std::to_string(index);
+  EXPECT_EQ(apply_commands(scripts), std::nullopt);
+  EXPECT_EQ(worker.get_restart_count(), 0);
+}
+
 }  // namespace
 }  // namespace clustermap::sandbox

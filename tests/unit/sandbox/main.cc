@@ -6,8 +6,9 @@
 namespace clustermap {
 namespace {
 
-// Fails on the values "crash" and "loop", and on a map in which `t/a` and `t/b` have the same value. It also fails if
-// the records that it gets differ from those that the writes lead to.
+// Fails on the values "crash" and "loop", on a map in which `t/b` or `t/indexed` has the value of `t/a`, and when
+// `t/indexed` loses the value "irreplaceable". It also fails if the records that it gets differ from those that the
+// writes lead to.
 class TestWriteCheck final : public sandbox::WriteCheck {
  public:
   void check_records(sandbox::CommandWrites commands) override {
@@ -19,13 +20,19 @@ class TestWriteCheck final : public sandbox::WriteCheck {
     }
   }
 
+  bool is_order_sensitive(std::string_view key) const override { return key == "t/indexed"; }
+
   void index_map(const RecordReader& records) override { indexed_value_ = records.find_record("t/a"); }
 
   void check_change(sandbox::CommandWrites, const Writes&, const RecordReader& previous,
                     const RecordReader& records) override {
     if (previous.find_record("t/a") != indexed_value_) __builtin_trap();
+    if (previous.find_record("t/indexed") == "irreplaceable" && records.find_record("t/indexed") != "irreplaceable")
+      __builtin_trap();
     indexed_value_ = records.find_record("t/a");
-    if (indexed_value_ && indexed_value_ == records.find_record("t/b")) __builtin_trap();
+    for (const char* key : {"t/b", "t/indexed"}) {
+      if (indexed_value_ && indexed_value_ == records.find_record(key)) __builtin_trap();
+    }
   }
 
   void check_baseline(const Writes&, const RecordReader&, const RecordReader&) override {}
