@@ -5,7 +5,7 @@ Status: superseded by [A fleet's propagation, hop by hop](fleet-trace.md). Commi
 ## Problem
 
 The targets were a p99 of 40 ms and half of etcd's at 64,000 subscribers with rack relays, 0.7 times etcd's without relays,
-100 ms at 658,000 and 150 ms at 1,000,000. **All are missed.** [Performance](../docs/performance.md) has the runs. Only with
+100 ms at 658,000 and 150 ms at 1,000,000. **All are missed.** `git show 2803d997:docs/performance.md` has the runs. Only with
 members in three sites is clustermap ahead, because there the round trips dominate.
 
 ## The first run: 211 ms

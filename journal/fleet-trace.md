@@ -5,7 +5,7 @@ Status: current. Commit: b8ea546.
 ## Problem
 
 [Release 0.3](beside-etcd.md) lost to etcd at 64,000 subscribers, and only the end-to-end time was known.
-[Performance](../docs/performance.md) has the final runs; these are their medians, in ms.
+`git show 2aa27bf0:docs/performance.md` has the final runs; these are their medians, in ms.
 
 | Target | Measured | State |
 | --- | --- | --- |

@@ -86,7 +86,7 @@ the machine's first, so we suspect memory that the VM had never touched; that wa
 We had expected the number of PGs to decide the fences' delay. The bytes do: 10,000 removals, which leave 90 KB of groups,
 cost no more than 3,400 sets, which write 80 KB. On this one machine all agents pay for an epoch at the same moment. The
 limit is therefore 96 KiB of written groups, or 10,000 PGs. That combination lies between the measured rows, and
-`docs/performance.md` has its figures.
+`git show 2aa27bf0:docs/performance.md` has its figures.
 
 One or two epochs of a wave come from the few PGs that the workload moves during it, whose daemons ask again.
 
