@@ -186,21 +186,20 @@ size_t PeeringTracker::add_acting_commands(std::vector<Command>& commands, Epoch
       continue;
     }
     const map::ActingSet stored = map::find_acting_set(records_, key.pool_id, key.pg);
-    if (auto daemons = check_request(key, request, stored)) {
-      const Kind kind = daemons->empty() && !stored.daemons.empty() ? kRemoval : kGrowth;
-      if (std::string next_key = map::make_acting_group_key(key.pool_id, key.pg); next_key != group_key) {
-        group_key = std::move(next_key);
-        byte_count +=
-            group_key.size() + std::max(records_.find_record(group_key).value_or("").size(), kEmptyGroupBytes);
-      }
-      if (!changes.contains({key.pool_id, key.pg}))
-        byte_count += count_set_bytes(*daemons) - count_set_bytes(stored.daemons);
-      if (now >= resume_times_[kind]) {
-        changes.try_emplace({key.pool_id, key.pg}, kind, map::ActingSet{key.pg, stored.sequence, *std::move(daemons)});
-      }
-    }
+    auto daemons = check_request(key, request, stored);
     requests_.erase(key);
     entry = request_keys_.erase(entry);
+    if (!daemons) continue;
+    const Kind kind = daemons->empty() && !stored.daemons.empty() ? kRemoval : kGrowth;
+    if (std::string next_key = map::make_acting_group_key(key.pool_id, key.pg); next_key != group_key) {
+      group_key = std::move(next_key);
+      byte_count += group_key.size() + std::max(records_.find_record(group_key).value_or("").size(), kEmptyGroupBytes);
+    }
+    if (!changes.contains({key.pool_id, key.pg}))
+      byte_count += count_set_bytes(*daemons) - count_set_bytes(stored.daemons);
+    if (now >= resume_times_[kind]) {
+      changes.try_emplace({key.pool_id, key.pg}, kind, map::ActingSet{key.pg, stored.sequence, *std::move(daemons)});
+    }
   }
   full_batch_size_ = is_batch_full(changes.size(), byte_count) ? changes.size() : SIZE_MAX;
   next_key_ = entry == request_keys_.end() ? RequestKey() : *entry;

@@ -213,7 +213,7 @@ bool SubscriberHost::is_current() const {
 }
 
 void SubscriberHost::request_interest(InterestPtr interest) {
-  interest_ = interest;
+  interest_ = std::move(interest);
   if (process_) run_task([this] { process_->request_interest(*interest_); });
 }
 

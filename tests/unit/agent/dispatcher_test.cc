@@ -202,7 +202,8 @@ class FilteredScenario : public Scenario {
   void follow_interest() {
     host.advance_time(1us);
     EpochState state = delivered_epoch->state;
-    if ((state.interest = host.requested_interest.value())) {
+    state.interest = host.requested_interest.value();
+    if (state.interest) {
       state.records = filter_records(state.records, *state.interest);
       state.sections = kFilteredSections;
     }
