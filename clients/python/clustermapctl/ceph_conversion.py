@@ -168,6 +168,14 @@ class _Converter:
         raise UsageError(f"PG {pg_id} lacks a copy or a shard, and no other host can take it")
 
 
+def _check_pg_ids(pools: list[Any], mappings: Mappings) -> None:
+    """A split or a new pool after the OSD dump adds PGs, whose objects the converted map would not locate."""
+    pg_counts = {pool["id"]: pool["pg_count"] for pool in pools}
+    for pool_id, pg in mappings:
+        if pg >= pg_counts.get(pool_id, 0):
+            raise UsageError(f"the OSD dump lacks PG {pool_id}.{pg:x}; take all three dumps at the same time")
+
+
 def convert_cluster(invocation: Invocation) -> None:
     options, notes = invocation.options, list[str]()
     osd_dump = _read_json(options.osd_dump, "ceph osd dump", "osds")
@@ -178,6 +186,7 @@ def convert_cluster(invocation: Invocation) -> None:
         items = {"rack": converter.convert_racks(), "daemon": converter.convert_daemons()}
         items |= {"pool": converter.convert_pools(), "flag": converter.convert_flags()}
         items["override"] = [item for pool in items["pool"] for item in converter.pin_pgs(pool, mappings)]
+        _check_pg_ids(items["pool"], mappings)
     state = {kind: {format_record_name(kind, item): item for item in items[kind]} for kind in items}
     sys.stdout.write(format_state(state, notes))
     for note in notes:

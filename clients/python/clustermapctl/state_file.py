@@ -90,6 +90,7 @@ def _parse_section(kind: str, items: Any) -> dict[str, Any]:
         raise ValueError(f"{kind}s must be a list")
     required_names = [*RECORD_KINDS[kind].identity_fields, *STATE_FIELDS[kind].required.split()]
     items_by_name = {}
+    names_by_id: dict[int, str] = {}
     for index, item in enumerate(items):
         try:
             _check_item(kind, item, required_names)
@@ -97,6 +98,8 @@ def _parse_section(kind: str, items: Any) -> dict[str, Any]:
             raise ValueError(f"{kind}s[{index}]: {error}") from error
         if (name := format_record_name(kind, item)) in items_by_name:
             raise ValueError(f"{kind}s[{index}]: {name} is listed twice")
+        if kind == "pool" and item.get("id") is not None and names_by_id.setdefault(item["id"], name) != name:
+            raise ValueError(f"pools[{index}]: {name} has the id {item['id']} of {names_by_id[item['id']]}")
         items_by_name[name] = item
     return items_by_name
 

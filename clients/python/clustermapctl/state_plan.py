@@ -61,7 +61,7 @@ def select_desired_state(items: State) -> State:
 
 
 def _normalize_value(name: str, value: Any) -> Any:
-    if value is None:
+    if value is None or (value == "" and name in _NULLABLE_FIELDS):
         return _DEFAULT_VALUES.get(name)
     if name == "weight":
         return round(value, _WEIGHT_DECIMALS)
@@ -125,7 +125,7 @@ class _Planner:
             if (step.command["rack"] in self._used_racks) == are_used:
                 yield step
 
-    def move_hosts(self) -> Iterator[Step]:
+    def move_hosts(self, prunes: bool) -> Iterator[Step]:
         desired_racks: dict[str, str] = {}
         for name, item in self._desired.get("daemon", {}).items():
             if desired_racks.setdefault(item["host"], item["rack"]) != item["rack"]:
@@ -136,7 +136,13 @@ class _Planner:
             if current_racks.get(host, rack) != rack:
                 yield Step(f"host {host}", self._add_site({"type": "host.move", "host": host, "rack": rack}))
         for name, item in self._items.get("daemon", {}).items():
-            self._items["daemon"][name] = item | {"rack": desired_racks.get(item["host"], item["rack"])}
+            rack = desired_racks.get(item["host"], item["rack"])
+            if rack != item["rack"] and not prunes and name not in self._desired["daemon"]:
+                raise UsageError(
+                    f"the file moves the host {item['host']} from the rack {item['rack']} to {rack}, but omits its "
+                    f"{name}; correct the rack, or list every daemon of the host"
+                )
+            self._items["daemon"][name] = item | {"rack": rack}
 
     def _add_site(self, command: Any) -> Any:
         """A daemon must not be outside every site in between, even if the batch ends there."""
@@ -179,7 +185,7 @@ def plan_steps(desired: State, items: State, prunes: bool) -> list[Step]:
         *planner.rename_pools(),
         *(planner.remove_records(*_DEPENDENT_KINDS, "rack") if prunes else ()),
         *planner.move_racks(are_used=True),
-        *planner.move_hosts(),
+        *planner.move_hosts(prunes),
         *planner.write_records("daemon", "relay", "agent"),
         *planner.move_racks(are_used=False),
         *planner.write_records("pool", *_DEPENDENT_KINDS),

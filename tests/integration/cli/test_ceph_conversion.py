@@ -111,3 +111,10 @@ def test_wrong_or_inconsistent_dumps_are_refused(directory):
     assert "lacks PG 4.1f" in convert_dumps(directory, exit_code=2)
     shutil.copy(directory / "osd-dump.json", directory / "crush-dump.json")
     assert "crush-dump.json is not the output of `ceph osd crush dump" in convert_dumps(directory, exit_code=2)
+
+
+@pytest.mark.parametrize("pg_id", ["3.80", "99.0"])
+def test_pg_that_the_osd_dump_lacks_is_rejected(directory, pg_id):
+    with open(directory / "pg-mappings.txt", "a") as file:
+        file.write(f"{pg_id}\t[1,20,40]\t1\n")
+    assert f"the OSD dump lacks PG {pg_id};" in convert_dumps(directory, exit_code=2)

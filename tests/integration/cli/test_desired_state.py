@@ -133,3 +133,22 @@ def test_file_larger_than_a_batch_is_applied(ctl):
     daemons = [{"id": index, "host": f"big{index // 20}", "rack": "big", "weight": 1} for index in range(100, 2600)]
     run_with_state(ctl, "apply", {"daemons": daemons})
     assert len(json.loads(ctl.run_command("export --kind daemon").stdout)["daemons"]) == 2512
+
+
+def test_host_is_not_moved_with_a_daemon_that_the_file_omits(ctl):
+    expected = export_state(ctl)
+    daemon = {"id": 12, "host": "host0", "rack": "rack2", "weight": 1}
+    assert "omits its daemon 0" in run_with_state(ctl, "apply", {"daemons": [daemon]}, 2).stderr
+    assert export_state(ctl) == expected
+    run_with_state(ctl, "apply", {"daemons": [daemon | {"rack": "rack0"}]})
+
+
+def test_duplicate_pool_id_does_not_rename_the_pool(ctl):
+    pools = export_state(ctl)["pools"]
+    state = {"pools": [*pools, pools[0] | {"name": "copy"}]}
+    assert "pool copy has the id 1 of pool volumes" in run_with_state(ctl, "diff", state, 2).stderr
+
+
+def test_empty_device_class_equals_null(ctl):
+    state = {"daemons": [STATE["daemons"][0] | {"device_class": ""}]}
+    assert run_with_state(ctl, "apply", state).stdout == "no changes\n"
