@@ -48,3 +48,10 @@ left since the fence, all pools count.
 An assignment costs one index record. A cell with two volumes and an assignment for each VM, and names of 36 characters,
 has an estimated 1.7 million records and 218 MiB (`CellBudgetTest`), which is 48% and 68% of the default budget. The
 default therefore stays. The region with assignments exceeds it, and its benchmark raises it.
+
+## A departure before the fence
+
+A model testing fences reassigned a VM away from a host while the daemons of its PG were cut off, and then fenced the host. `--wait` succeeded,
+and the old instance still wrote: the barrier covered only the pools of the clients that were there at the fence. It now covers every pool
+once a client has left since the oldest epoch that an unconfirmed daemon may hold. In a busy site that is usual, so a site's barrier then waits for dead PGs
+of unrelated pools. Recording the pools of each departure would narrow it again.

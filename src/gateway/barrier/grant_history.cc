@@ -94,7 +94,9 @@ std::optional<std::set<PoolId>> GrantHistory::find_granted_pools(std::span<const
 std::optional<std::set<PoolId>> GrantHistory::find_location_pools(std::span<const std::string> scopes,
                                                                   EpochNumber fence_epoch, EpochNumber first_epoch) {
   if (first_epoch < first_known_epoch_) return std::nullopt;
-  std::optional<std::set<PoolId>> ids = location_grants_.find_pools(records_, scopes, fence_epoch);
+  // A daemon that holds `first_epoch` still admits an instance that has left since, even if it left before the fence.
+  const EpochNumber departure_epoch = std::min<EpochNumber>(fence_epoch, first_epoch + 1);
+  std::optional<std::set<PoolId>> ids = location_grants_.find_pools(records_, scopes, departure_epoch);
   if (!ids) return std::nullopt;
   for (const auto& [grant, last_epoch] : last_epochs_) {
     if (last_epoch < first_epoch || ids->contains(grant.second)) continue;

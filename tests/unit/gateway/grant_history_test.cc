@@ -102,6 +102,17 @@ TEST_F(GrantHistoryTest, LocationHasTheCurrentAndWithdrawnPoolsOfItsClientsUntil
   EXPECT_EQ(find_location_pools("site:east", state.epoch), std::nullopt);
 }
 
+TEST_F(GrantHistoryTest, LocationHasNoKnownPoolsWhileADaemonMayMissADepartureBeforeTheFence) {
+  grant_pools("vm", {1}, "h1");
+  grant_pools("neighbor", {2}, "h1");
+  grant_pools("vm", {1}, "h2");
+  const EpochNumber departure_epoch = state.epoch;
+  grant_pools("other", {3});
+  const std::string scope = "host:h1";
+  EXPECT_EQ(history.find_location_pools({&scope, 1}, state.epoch, departure_epoch - 1), std::nullopt);
+  EXPECT_THAT(history.find_location_pools({&scope, 1}, state.epoch, departure_epoch), Optional(ElementsAre(2)));
+}
+
 TEST_F(GrantHistoryTest, IncludesTheGrantsOfAnEarlierClientWithTheSameName) {
   grant_pools("vm", {1, 2});
   grant_pools("vm", {2});
