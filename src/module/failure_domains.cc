@@ -1,5 +1,6 @@
 #include "module/failure_domains.h"
 
+#include <algorithm>
 #include <set>
 
 #include "map/placement_rule.h"
@@ -13,6 +14,11 @@ namespace {
 
 // Bounds the fuel of a search. With more classes, a guard may ask for `force` needlessly.
 constexpr size_t kMaxSearchedClassCount = 8;
+
+// A repair can store any value. As in get_domain_name(), an unknown one counts as the site.
+size_t get_domain_level(const fb::Pool& pool) {
+  return static_cast<size_t>(std::min(pool.failure_domain(), fb::FailureDomain::Site));
+}
 
 }  // namespace
 
@@ -35,7 +41,7 @@ const DomainCounter::SiteCounts& DomainCounter::search_domains(const fb::Pool& p
   const std::string_view device_class = map::to_view(pool.device_class());
   const std::string prefix = concatenate_text(kActiveIndexPrefix, device_class, device_class.empty() ? "" : "/");
   const size_t site_limit = map::get_site_limit(pool);
-  const auto domain_level = static_cast<size_t>(pool.failure_domain());
+  const size_t domain_level = get_domain_level(pool);
   std::string arguments =
       concatenate_text(prefix, domain_level, " ", site_limit, " ", max_count, map::has_site_rule(pool) ? "/" : "");
   for (size_t index = 0; index < flatbuffers::VectorLength(pool.sites()); ++index)
@@ -79,8 +85,7 @@ bool has_active_peer(const fb::Daemon& daemon, fb::FailureDomain type, std::stri
 
 std::string describe_shortage(const fb::Pool& pool, size_t domain_count) {
   return concatenate_text(
-      "pool ", map::to_view(pool.name()), " needs ", pool.size(), " ",
-      map::kFailureDomainNames[static_cast<size_t>(pool.failure_domain())],
+      "pool ", map::to_view(pool.name()), " needs ", pool.size(), " ", map::kFailureDomainNames[get_domain_level(pool)],
       "s with a daemon of its device class that is in with nonzero weight, and has ", domain_count,
       pool.sites() != nullptr || pool.copies_per_site() != 0 ? " within its sites and copies_per_site" : "");
 }

@@ -21,3 +21,5 @@ foreach(name command query record frame delta snapshot)
 endforeach()
 add_test(NAME fuzz.record.pool_copy_count_overflow
          COMMAND record_fuzzer ${CMAKE_CURRENT_SOURCE_DIR}/inputs/pool-copy-count-overflow.bin)
+add_test(NAME fuzz.record.pool_unknown_failure_domain
+         COMMAND record_fuzzer ${CMAKE_CURRENT_SOURCE_DIR}/inputs/pool-unknown-failure-domain.bin)
