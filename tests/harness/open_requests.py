@@ -1,6 +1,8 @@
 """HTTPS requests whose responses a test reads later."""
 
+import contextlib
 import http.client
+import ssl
 
 from harness.cluster import Member
 
@@ -17,3 +19,13 @@ def start_request(member: Member, target: str, token: str) -> http.client.HTTPSC
     connection = open_connection(member)
     connection.request("GET", target, headers={"Authorization": f"Bearer {token}"})
     return connection
+
+
+def list_arrived_statuses(connections: list[http.client.HTTPSConnection]) -> list[int]:
+    """Returns the status of each response that has arrived, and consumes the start of that response."""
+    statuses = []
+    for connection in connections:
+        connection.sock.setblocking(False)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            statuses.append(int(connection.sock.recv(4096).split()[1]))
+    return statuses

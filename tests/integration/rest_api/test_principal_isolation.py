@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from harness import wait_until
-from harness.open_requests import open_connection, start_request
+from harness.open_requests import list_arrived_statuses, open_connection, start_request
 from harness.replica_connection import make_daemon_command
 from harness.reporting_fleet import pause_process
 from harness.subscribers import boot_daemon, connect_daemon
@@ -90,9 +90,9 @@ def test_slow_plan_yields_to_waiting_plan(member):
     token = create_token(cluster, "dashboard", "reader")
     with contextlib.ExitStack() as stack:
         target = "/v1/reweight?daemons=3&weight=0"
-        for _ in range(4):
-            stack.callback(start_request(member, target, token).close)
-        wait_until(lambda: member.get(target, token=token).status == 429, "the limit of plans")
+        # The member may read the connections in any order, so any of the five requests can be the one above the limit.
+        connections = [stack.enter_context(contextlib.closing(start_request(member, target, token))) for _ in range(5)]
+        assert wait_until(lambda: list_arrived_statuses(connections), "the limit of plans") == [429]
         deletions = [{"type": "pool.delete", "name": name, "confirm": name} for name in names]
         cluster.apply_command({"type": "batch", "commands": deletions})
         assert member.get("/v1/balance", timeout_s=120).status == 200
