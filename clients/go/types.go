@@ -2471,6 +2471,8 @@ type Token struct {
 	ExpiresAtMs  *int64   `json:"expires_at_ms,omitempty"`
 	ClientPrefix *string  `json:"client_prefix,omitempty"`
 	Pools        []string `json:"pools,omitempty"`
+	// Its scope limits its reads too; absent otherwise.
+	ScopedReads *bool `json:"scoped_reads,omitempty"`
 	// It has had no secret since a restore; absent otherwise.
 	SecretLost *bool `json:"secret_lost,omitempty"`
 	// The `log_index` of the record's last write.
@@ -2490,9 +2492,11 @@ type TokenCreate struct {
 	// For an orchestrator: only these clients, whoever created them; empty means all.
 	ClientPrefix *string `json:"client_prefix,omitempty"`
 	// For an orchestrator: only clients of these pools.
-	Pools     *[]string `json:"pools,omitempty"`
-	IfVersion *int64    `json:"if_version,omitempty"`
-	Force     *bool     `json:"force,omitempty"`
+	Pools *[]string `json:"pools,omitempty"`
+	// `client_prefix` and `pools` limit the token's reads too, and then also apply to a reader.
+	ScopedReads *bool  `json:"scoped_reads,omitempty"`
+	IfVersion   *int64 `json:"if_version,omitempty"`
+	Force       *bool  `json:"force,omitempty"`
 }
 
 func (TokenCreate) isCommand() {}

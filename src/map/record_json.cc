@@ -415,6 +415,8 @@ constexpr ItemField<fb::Token> kTokenFields[] = {
     {{"expires_at_ms", kUnsigned, "Unix time", kOptional}, write_member<&fb::Token::expires_at_ms>},
     {{"client_prefix", kString, {}, kOptional}, write_client_prefix},
     {{"pools", kList<kString>, {}, kOptional}, write_token_pools},
+    {{"scoped_reads", kBoolean, "Its scope limits its reads too; absent otherwise", kOptional},
+     write_member<&fb::Token::has_scoped_reads>},
     {{"secret_lost", kBoolean, "It has had no secret since a restore; absent otherwise", kOptional}, write_secret_lost},
 };
 

@@ -47,7 +47,8 @@ std::optional<std::string_view> HostRecords::find_record(std::string_view key) c
 void HostRecords::scan_records(std::string_view prefix, std::string_view first_key, const Visitor& visitor) const {
   scan_keys(prefix, first_key, [&](std::string_view key) {
     const ReadScope scope(*this);
-    return visitor(key, *find_record(key));
+    const auto value = find_record(key);  // A subclass may hide the record.
+    return !value || visitor(key, *value);
   });
 }
 

@@ -26,8 +26,8 @@ class HostRecords : public RecordReader {
 
   HostRecords() { values_.reserve(16); }
 
-  std::optional<std::string_view> find_record(std::string_view key) const final;
-  void scan_records(std::string_view prefix, std::string_view first_key, const Visitor& visitor) const final;
+  std::optional<std::string_view> find_record(std::string_view key) const override;
+  void scan_records(std::string_view prefix, std::string_view first_key, const Visitor& visitor) const override;
 
   // Returns the least key that starts with `prefix` and is not less than `first_key`.
   static std::optional<std::string> seek_key(std::string_view prefix, std::string_view first_key = {});
@@ -36,9 +36,10 @@ class HostRecords : public RecordReader {
 
   size_t get_read_count() const { return read_count_; }
 
- private:
+ protected:
   char* allocate_value(size_t size) const;
 
+ private:
   mutable std::vector<std::unique_ptr<uint64_t[]>> values_;
   mutable size_t read_count_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/section.h"
 #include "module/bounded_records.h"
 #include "module/instance_fences.h"
 
@@ -23,6 +24,9 @@ std::string make_fence_owner_key(std::string_view client_name) {
 bool is_live_owner(const RecordReader& records, std::string_view token_name) {
   return !token_name.empty() && records.find_record(make_owner_key(token_name));
 }
+
+// A client's mask is 0 for all sections.
+bool has_access_section(SectionMask sections) { return sections == 0 || (sections & to_mask(Section::kAccess)) != 0; }
 
 Status check_pools(const RecordReader& records, const fb::Token& token, const fb::Client* client,
                    const JsonValue& fields) {
@@ -96,7 +100,22 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
     return make_error(kForbidden, field, "client ", name, " belongs to the token ", owner,
                       "; use that token, or one with a client_prefix");
   }
+  const bool sets_keys = type_name != "client.grant" && fields.has_member("public_keys");
+  if (token.has_scoped_reads() && sets_keys && client != nullptr && has_access_section(client->sections())) {
+    return make_error(kForbidden, field, "client ", name, " receives the access section, and token ",
+                      to_view(token.name()), " has scoped_reads; use client.grant, which removes that section");
+  }
   return check_pools(records, token, client, fields);
+}
+
+Status restrict_client_sections(const Caller& caller, const JsonValue& fields, fb::ClientT& client) {
+  if (caller.token == nullptr || !caller.token->has_scoped_reads() || !has_access_section(client.sections)) return {};
+  if (fields.has_member("sections")) {
+    return make_error(kForbidden, "sections", "token ", to_view(caller.token->name()),
+                      " has scoped_reads, so its clients cannot receive the access section");
+  }
+  client.sections = kPublishedSections & ~to_mask(Section::kAccess);
+  return {};
 }
 
 Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,

@@ -15,6 +15,10 @@ bool is_pool_in_scope(const fb::Token& token, PoolId pool_id);
 Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,
                          const JsonValue& fields);
 
+// The holder of a client's key reads its sections, so a token with `scoped_reads` grants no access section. `fields`
+// are those of the `client.grant` that has set the sections of `client`.
+Status restrict_client_sections(const Caller& caller, const JsonValue& fields, fb::ClientT& client);
+
 // Sets the owner of `client`, which `caller` grants. `previous` is null for a new client.
 Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,
                            fb::ClientT& client);

@@ -369,6 +369,7 @@ class TokenCreate(TypedDict):
     ttl_seconds: NotRequired[int]
     client_prefix: NotRequired[str]
     pools: NotRequired[list[str]]
+    scoped_reads: NotRequired[bool]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 

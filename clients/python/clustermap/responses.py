@@ -168,6 +168,7 @@ class Token(TypedDict):
     expires_at_ms: NotRequired[int]
     client_prefix: NotRequired[str]
     pools: NotRequired[list[str]]
+    scoped_reads: NotRequired[bool]
     secret_lost: NotRequired[bool]
     version: int
 

@@ -195,7 +195,7 @@ _CUSTOMIZATIONS = {
     "blocklist add": _WITH_POSITIONAL_ADDRESS,
     "blocklist remove": _WITH_POSITIONAL_ADDRESS,
     "token list": Customization(
-        render=views.make_table_renderer("name role client_prefix pools expires_at_ms secret_lost version")
+        render=views.make_table_renderer("name role client_prefix pools scoped_reads expires_at_ms secret_lost version")
     ),
     "token create": Customization(
         [

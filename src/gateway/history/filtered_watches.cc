@@ -45,7 +45,8 @@ void FilteredWatches::handle_delta(const pb::EpochDelta& delta) {
     namer.observe_write(write);
     const map::ItemType* type = map::find_item_type(write.key());
     epoch.changes.push_back({type == nullptr ? "" : type->kind, namer.format_name(write.key()),
-                             write.key().starts_with(map::kPoolPrefix) ? pools->find_replaced_name(write.key()) : ""});
+                             write.key().starts_with(map::kPoolPrefix) ? pools->find_replaced_name(write.key()) : "",
+                             write.key()});
   }
   if (pools->is_incomplete() || delta.epoch() != get_next_epoch()) return handle_snapshot();
   byte_count_ += epoch.byte_count;

@@ -37,7 +37,8 @@ std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view
                 .credential = std::move(credential),
                 .is_admin = role == fb::Role::Admin,
                 .is_reader = role == fb::Role::Reader || role == fb::Role::Backup,
-                .may_back_up = role == fb::Role::Admin || role == fb::Role::Backup};
+                .may_back_up = role == fb::Role::Admin || role == fb::Role::Backup,
+                .read_scope = map::ReadScope::find_for_token(*record)};
 }
 
 bool is_expiry_uncertain(const ReplicaClient& replica, std::string_view authorization) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "map/read_scope.h"
 
 namespace clustermap::gateway {
 
@@ -25,13 +26,13 @@ struct Response {
   std::function<void(BodyPartHandler)> read_body_part{};
 };
 
-// A failed request. A route's handler may throw it, but not from a callback.
 struct Caller {
   std::string principal;
   std::string credential;  // SHA-256 of the token.
   bool is_admin = false;
   bool is_reader = false;  // Also for the role backup.
   bool may_back_up = false;
+  std::optional<map::ReadScope> read_scope{};  // Of a token with `scoped_reads`.
 
   bool operator==(const Caller&) const = default;
 };

@@ -8,6 +8,7 @@
 
 #include "gateway/commands/command_declarations.h"
 #include "gateway/http/authentication.h"
+#include "gateway/http/scoped_routes.h"
 #include "gateway/http/target.h"
 #include "gateway/responses.h"
 #include "protocol/quarantine.h"
@@ -151,6 +152,9 @@ void Router::call_handler(const ExchangePtr& exchange, const Route& route) {
     if (route.access == Access::kPlacement) {
       if (const Status status = check_placement_inputs(replica_.get_state().records); !status) throw status.error();
     }
+    // The module applies the scope to commands and queries.
+    if (exchange->caller.read_scope && route.access != Access::kCommand && route.access != Access::kQuery)
+      check_scoped_route(replica_.get_state().records, *exchange);
     finish_decoding();  // A failure of the handler is not caused by the caller's token.
     route.handler(exchange);
   } catch (const Error& error) {

@@ -19,6 +19,7 @@ enum class Detail : uint8_t { kSummary, kChanges, kPreviousItems };
 struct EpochQuery {
   Detail detail = Detail::kChanges;
   uint32_t limit = 1;
+  bool is_list = true;
   ChangeFilter filter{};
   bool has_current_pool_names = false;  // Otherwise each pool has the name that it had in the epoch.
   net::Clock::time_point deadline{};    // Of the wait for the first matching epoch.
@@ -33,7 +34,8 @@ class EpochWriter {
  public:
   EpochWriter(const RecordReader& current_records, PastPools& pools, const EpochQuery& query,
               const pb::HistoryPage& page)
-      : pools_(pools),
+      : current_records_(current_records),
+        pools_(pools),
         records_(query.has_current_pool_names ? current_records : pools),
         query_(query),
         namer_(records_) {
@@ -46,7 +48,7 @@ class EpochWriter {
     }
   }
 
-  // Returns a JSON object, or nullopt if the query's filter selects no change of `delta`.
+  // Returns a JSON object, or nullopt if the filter of a list selects no change of `delta`.
   std::optional<std::string> describe_epoch(const pb::EpochDelta& delta) {
     if (query_.detail == Detail::kSummary) return format_summary(delta) + '}';
     pools_.enter_epoch(delta);
@@ -55,16 +57,16 @@ class EpochWriter {
     for (const pb::Write& write : delta.writes()) {
       namer_.observe_write(write);
       const auto previous = previous_values_.find(write.key());
-      const bool has_previous = query_.detail == Detail::kPreviousItems && previous != previous_values_.end();
-      if (matches_kinds(write.key())) {
+      const bool has_previous = previous != previous_values_.end();
+      if (matches_kinds(write.key()) && query_.filter.matches_key(write.key())) {
         const std::string name = namer_.format_name(write.key());
         if (matches_name(write.key(), name))
-          write_change(writer, write, name, has_previous ? &previous->second : nullptr);
+          write_visible_change(writer, write, name, has_previous ? &previous->second : nullptr);
       }
       if (has_previous) previous->second = get_written_value(write);
     }
     writer.end_array();
-    if (!query_.filter.is_empty() && writer.get_text() == "[]") return std::nullopt;
+    if (query_.is_list && !query_.filter.is_empty() && writer.get_text() == "[]") return std::nullopt;
     return format_changes(delta, writer);
   }
 
@@ -73,7 +75,10 @@ class EpochWriter {
     pools_.enter_epoch(epoch.delta);
     map::JsonWriter writer;
     writer.begin_array();
-    for (const int index : indexes) write_change(writer, epoch.delta.writes(index), epoch.changes[index].name, nullptr);
+    for (const int index : indexes) {
+      const pb::Write& write = epoch.delta.writes(index);
+      write_change(writer, write.key(), get_written_value(write), epoch.changes[index].name, nullptr);
+    }
     writer.end_array();
     return format_changes(epoch.delta, writer);
   }
@@ -99,19 +104,33 @@ class EpochWriter {
            (key.starts_with(map::kPoolPrefix) && query_.filter.matches_name(pools_.find_replaced_name(key)));
   }
 
-  void write_change(map::JsonWriter& writer, const pb::Write& write, std::string_view name,
-                    const std::optional<std::string>* previous_value) const {
+  // A record that enters or leaves the scope of the query is created or deleted.
+  void write_visible_change(map::JsonWriter& writer, const pb::Write& write, std::string_view name,
+                            const std::optional<std::string>* previous_value) const {
+    const std::string& key = write.key();
+    if (!query_.filter.needs_values(key))
+      return write_change(writer, key, get_written_value(write), name, previous_value);
+    const auto filter_value = [&](const auto& value) {
+      return value ? query_.filter.scope->filter_value(current_records_, key, *value) : std::nullopt;
+    };
+    const std::optional<std::string> value = filter_value(get_written_value(write));
+    const auto visible_previous_value = previous_value == nullptr ? std::nullopt : filter_value(*previous_value);
+    if (value || visible_previous_value) write_change(writer, key, value, name, &visible_previous_value);
+  }
+
+  void write_change(map::JsonWriter& writer, std::string_view key, std::optional<std::string_view> value,
+                    std::string_view name, const std::optional<std::string>* previous_value) const {
     writer.begin_object();
-    map::write_change_fields(writer, records_, write.key(), get_written_value(write));
+    map::write_change_fields(writer, records_, key, value);
     writer.write_field("name", name);
-    if (previous_value != nullptr) {
+    if (query_.detail == Detail::kPreviousItems && previous_value != nullptr) {
       writer.write_key("previous_item");
-      *previous_value ? map::write_item(writer, records_, write.key(), **previous_value)
-                      : writer.write_value(std::nullopt);
+      *previous_value ? map::write_item(writer, records_, key, **previous_value) : writer.write_value(std::nullopt);
     }
     writer.end_object();
   }
 
+  const RecordReader& current_records_;
   PastPools& pools_;
   const RecordReader& records_;  // Supplies pool names.
   const EpochQuery& query_;
@@ -120,16 +139,17 @@ class EpochWriter {
   std::map<std::string, std::optional<std::string>> previous_values_;
 };
 
-// The key of a pool has only its id, so the name of a deleted one needs the previous values too.
+// The key of a pool has only its id, so the name of a deleted one needs the previous values too. So does a scope.
 std::optional<pb::ReplicaRequest> make_rewind_request(EpochNumber first_epoch, const EpochQuery& query,
                                                       const pb::ReplicaEvent& reply) {
-  const auto deletes_pool = [](const pb::EpochDelta& delta) {
-    return std::ranges::any_of(delta.writes(), [](const pb::Write& write) {
-      return !write.has_value() && write.key().starts_with(map::kPoolPrefix);
+  const auto needs_previous_values = [&query](const pb::EpochDelta& delta) {
+    return std::ranges::any_of(delta.writes(), [&query](const pb::Write& write) {
+      return (!write.has_value() && write.key().starts_with(map::kPoolPrefix)) ||
+             query.filter.needs_values(write.key());
     });
   };
   if (query.detail == Detail::kSummary ||
-      (query.detail == Detail::kChanges && std::ranges::none_of(reply.epochs().deltas(), deletes_pool))) {
+      (query.detail == Detail::kChanges && std::ranges::none_of(reply.epochs().deltas(), needs_previous_values))) {
     return std::nullopt;
   }
   pb::ReplicaRequest request = make_epochs_request(first_epoch, query.limit);
@@ -187,6 +207,7 @@ std::optional<Response> render_recent_epochs(const HistoryServices& services, bo
     std::vector<int> indexes;
     for (int index = 0; index < recent->delta.writes_size(); ++index) {
       if (!query.filter.matches_change(recent->changes[index])) continue;
+      if (query.filter.needs_values(recent->changes[index].key)) return std::nullopt;
       indexes.push_back(index);
       byte_count += recent->delta.writes(index).key().size() + recent->delta.writes(index).value().size();
     }
@@ -255,7 +276,7 @@ void wait_for_epochs(const HistoryServices& services, const ExchangePtr& exchang
   services.epoch_waiters.wait_for_epoch(first_epoch, std::max(wait_time, {}), std::bind_front(send_page, first_epoch));
 }
 
-EpochQuery parse_epoch_query(Parameters& parameters) {
+EpochQuery parse_epoch_query(Parameters& parameters, const Caller& caller) {
   EpochQuery query{.limit = get_limit(parameters),
                    .filter = {.name = parameters["name"], .prefix = parameters["prefix"]}};
   query.deadline =
@@ -276,6 +297,8 @@ EpochQuery parse_epoch_query(Parameters& parameters) {
   if (pool_names != "current" && pool_names != "epoch")
     throw_invalid_parameter("pool_names", "must be 'epoch' or 'current'");
   query.has_current_pool_names = pool_names == "current";
+  query.filter.scope = caller.read_scope;
+  if (caller.read_scope) query.detail = std::max(query.detail, Detail::kChanges);
   return query;
 }
 
@@ -323,9 +346,11 @@ void handle_get_result(const HistoryServices& services, const ExchangePtr& excha
 
 void handle_get_epoch(const HistoryServices& services, const ExchangePtr& exchange) {
   const EpochNumber epoch = parse_integer("epoch", exchange->path_argument, 1);
+  const EpochQuery query{.is_list = false, .filter = {.scope = exchange->caller.read_scope}};
   read_epochs(
-      services, exchange, EpochQuery(), epoch,
-      [epoch, is_stale = exchange->is_stale](const EpochState& state, PastPools& pools, const pb::ReplicaEvent& reply) {
+      services, exchange, query, epoch,
+      [epoch, query, is_stale = exchange->is_stale](const EpochState& state, PastPools& pools,
+                                                    const pb::ReplicaEvent& reply) {
         if (epoch < reply.epochs().oldest_epoch()) {
           return make_lookup_error_response(make_trimmed_error(epoch, reply.epochs().oldest_epoch()), is_stale);
         }
@@ -335,7 +360,6 @@ void handle_get_epoch(const HistoryServices& services, const ExchangePtr& exchan
                fmt::format("epoch {} does not exist yet; this member has epoch {}", epoch, state.epoch)},
               is_stale);
         }
-        const EpochQuery query;
         EpochWriter writer(state.records, pools, query, reply.epochs());
         return merge_json_response({{"stale", is_stale}}, *writer.describe_epoch(reply.epochs().deltas(0)));
       },
@@ -343,7 +367,7 @@ void handle_get_epoch(const HistoryServices& services, const ExchangePtr& exchan
 }
 
 void handle_list_epochs(const HistoryServices& services, const ExchangePtr& exchange) {
-  const EpochQuery query = parse_epoch_query(exchange->parameters);
+  const EpochQuery query = parse_epoch_query(exchange->parameters, exchange->caller);
   const auto send_from = [&services, exchange, query](EpochNumber epoch) {
     wait_for_epochs(services, exchange, query, std::max<EpochNumber>(epoch, 1));
   };

@@ -70,6 +70,7 @@ Json describe_status(const StatusServices& services, const Exchange& exchange) {
   body["active_module"] = get_active_module(services.replica.get_state());
   const auto warnings = is_authenticated ? services.health.get_warnings() : services.health.get_replica_warnings();
   body.update(describe_warnings("health", warnings, exchange));
+  if (exchange.caller.read_scope) body["health"] = Json::array();  // A warning may name any client.
   body["restart_counts"] = get_restart_counts(services);
   body["generation"] = describe_generation(
       services.replica.has_records() ? read_generation(services.replica.get_state().records) : Generation());

@@ -72,6 +72,7 @@ Status grant_client(Transaction& transaction, const Command& command) {
   if (previous != nullptr) client.sections = previous->sections();
   if (const JsonValue* sections = command.fields.find_member("sections"))
     client.sections = compute_section_mask(*sections);
+  RETURN_IF_ERROR(restrict_client_sections(command.caller, command.fields, client));
   if (previous != nullptr && previous->is_assigned()) {
     fb::ClientT assigned = map::unpack_record(*previous);
     client.is_assigned = true;

@@ -24,10 +24,15 @@ Status validate_client_prefix(JsonValue& value) {
 }
 
 Status validate_token_scope(const JsonValue& fields) {
+  const auto role = static_cast<Role>(fields.get_number("role"));
+  const bool has_scoped_reads = fields.get_number("scoped_reads") != 0;
   for (const std::string_view field : {"client_prefix", "pools"}) {
-    if (!fields.has_member(field) || static_cast<Role>(fields.get_number("role")) == Role::kOrchestrator) continue;
-    return make_error(kInvalidArgument, field, field, " requires the role orchestrator");
+    if (!fields.has_member(field) || role == Role::kOrchestrator || (role == Role::kReader && has_scoped_reads))
+      continue;
+    return make_error(kInvalidArgument, field, field, " requires the role orchestrator, or reader with scoped_reads");
   }
+  if (has_scoped_reads && fields.get_text("client_prefix").empty() && !fields.has_member("pools"))
+    return make_error(kInvalidArgument, "scoped_reads", "scoped_reads requires pools or a nonempty client_prefix");
   return {};
 }
 
@@ -46,6 +51,7 @@ Status set_restrictions(const Transaction& transaction, const JsonValue& fields,
   token.expires_at_ms = compute_expiry_ms(transaction, fields, "ttl_seconds", 0);
   token.has_client_prefix = fields.has_member("client_prefix");
   token.client_prefix = fields.get_text("client_prefix");
+  token.has_scoped_reads = fields.get_number("scoped_reads") != 0;
   if (!fields.has_member("pools")) return {};
   for (const JsonValue& name : fields.get_member("pools").children) {
     const auto pool = get_pool(transaction, name.text, "pools");
@@ -195,6 +201,8 @@ constexpr Field kTokenFields[] = {
     {"client_prefix", kClientPrefix, "For an orchestrator: only these clients, whoever created them; empty means all",
      kOptional},
     {"pools", kList<kName, kMaxGrantCount>, "For an orchestrator: only clients of these pools", kOptional},
+    {"scoped_reads", kBoolean,
+     "`client_prefix` and `pools` limit the token's reads too, and then also apply to a reader", kOptional},
 };
 
 constexpr Field kRotateFields[] = {

@@ -4,6 +4,7 @@
 
 #include "base/encoding.h"
 #include "module/kinds/record_kind.h"
+#include "module/queries/scoped_records.h"
 
 namespace clustermap::module {
 namespace {
@@ -90,7 +91,11 @@ const Route* find_route(std::string_view path) {
 
 Status run_query(const Request& request) {
   const HostRecords records;
-  RETURN_IF_ERROR(authenticate_request(records, request));
+  const auto caller = authenticate_request(records, request);
+  RETURN_IF_ERROR(caller);
+  std::optional<ScopedRecords> scoped_records;
+  if (auto scope = caller->token == nullptr ? std::nullopt : map::ReadScope::find_for_token(*caller->token))
+    scoped_records.emplace(*std::move(scope));
   std::string_view target = request.body;
   const std::string_view path = take_until(target, '?');
   const Route* route = find_route(path);
@@ -100,7 +105,7 @@ Status run_query(const Request& request) {
 
   map::JsonWriter writer;
   writer.begin_object();
-  RETURN_IF_ERROR(route->answer_query({records, *parameters, writer}));
+  RETURN_IF_ERROR(route->answer_query({scoped_records ? *scoped_records : records, *parameters, writer}));
   writer.end_object();
   write_output(abi::Channel::kResponse, writer.get_text());
   return {};

@@ -1,0 +1,86 @@
+#include "map/read_scope.h"
+
+#include <algorithm>
+
+#include "base/section.h"
+#include "map/keys.h"
+#include "map/record_codec.h"
+
+namespace clustermap::map {
+namespace {
+
+// Returns the part of `key` at `index`, where slashes separate the parts.
+std::string_view get_key_part(std::string_view key, size_t index) {
+  for (; index > 0; --index) key.remove_prefix(std::min(key.find('/'), key.size() - 1) + 1);
+  return key.substr(0, key.find('/'));
+}
+
+// Returns the client that a key of the access section belongs to, or nullopt.
+std::optional<std::string_view> find_client_name(std::string_view key) {
+  if (key.starts_with(kClientPrefix)) return get_key_part(key, 2);
+  if (key.starts_with(kBlocklistPrefix) && get_key_part(key, 2) == "instance") return get_key_part(key, 3);
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<ReadScope> ReadScope::find_for_token(const fb::Token& token) {
+  if (!token.has_scoped_reads()) return std::nullopt;
+  ReadScope scope;
+  scope.token_name_ = to_view(token.name());
+  scope.client_prefix_ = to_view(token.client_prefix());
+  if (const auto* ids = token.pool_ids()) scope.pool_ids_.assign(ids->data(), ids->data() + ids->size());
+  return scope;
+}
+
+bool ReadScope::contains_pool(PoolId pool_id) const {
+  return pool_ids_.empty() || std::ranges::binary_search(pool_ids_, pool_id);
+}
+
+bool ReadScope::may_contain_key(std::string_view key) const {
+  if (const auto client_name = find_client_name(key)) return client_name->starts_with(client_prefix_);
+  // Each key of the pools section has its pool's id after the kind.
+  if (get_section(key) == Section::kPools) return contains_pool(parse_key_number(get_key_part(key, 2)));
+  return get_section(key) == Section::kTopology || key.starts_with(kLocationFencePrefix) ||
+         key.starts_with(kTokenPrefix);
+}
+
+bool ReadScope::depends_on_value(std::string_view key) const {
+  return key.starts_with(kTokenPrefix) || (!is_prefix_only() && find_client_name(key));
+}
+
+bool ReadScope::contains_client_record(std::string_view value) const {
+  const auto* client = decode_record<fb::Client>(value);
+  if (client == nullptr) return false;
+  const size_t grant_count = flatbuffers::VectorLength(client->grants());
+  for (size_t index = 0; index < grant_count; ++index) {
+    if (!contains_pool(client->grants()->Get(index)->pool_id())) return false;
+  }
+  // Without a prefix, a client without grants would be in the scope of every token.
+  return !client_prefix_.empty() || grant_count > 0 || to_view(client->owner()) == token_name_;
+}
+
+bool ReadScope::contains_client(const RecordReader& records, std::string_view name) const {
+  if (!name.starts_with(client_prefix_)) return false;
+  if (is_prefix_only()) return true;
+  if (const auto value = records.find_record(make_client_key(name))) return contains_client_record(*value);
+  return !client_prefix_.empty() || records.find_record(join_parts({kFenceOwnerPrefix, name})) == token_name_;
+}
+
+std::optional<std::string> ReadScope::filter_value(const RecordReader& records, std::string_view key,
+                                                   std::string_view value) const {
+  if (!may_contain_key(key)) return std::nullopt;
+  if (!depends_on_value(key)) return std::string(value);
+  bool is_visible = false;
+  if (key.starts_with(kTokenPrefix)) {
+    const auto* token = decode_record<fb::Token>(value);
+    is_visible = token != nullptr && to_view(token->name()) == token_name_;
+  } else if (key.starts_with(kClientPrefix)) {
+    is_visible = contains_client_record(value);
+  } else if (const auto client_name = find_client_name(key)) {
+    is_visible = contains_client(records, *client_name);
+  }
+  return is_visible ? std::optional<std::string>(value) : std::nullopt;
+}
+
+}  // namespace clustermap::map
