@@ -153,6 +153,30 @@ Status decide_damages(Selection& selection, const Evidence& evidence, bool accep
   return {};
 }
 
+// Whether `state` has writes after its last epoch that the selected state lacks. No epoch's hash covers them.
+bool has_other_unsealed_writes(const State& state, const Selection& selection) {
+  const State& selected = *selection.state;
+  const bool is_cache = state.command_index == 0;
+  if (is_cache || state.epoch < selection.source->chosen.epoch ||
+      read_generation(state.records) != read_generation(selected.records))
+    return false;
+  // The system records of a cache are those of its base.
+  const State& base = *selection.base_state;
+  const auto is_ancestor = [&](const State& pending) {
+    return pending.log_index <= base.log_index && pending.chain_hash == state.chain_hash;
+  };
+  const bool precedes_base = state.command_index <= selection.base->chosen.command_index ||
+                             std::ranges::any_of(selection.base->pending, is_ancestor);
+  for (size_t index = 0; index < kSectionCount; ++index) {
+    const auto section = static_cast<Section>(index);
+    const bool is_cached = selection.source->is_cache && section != Section::kSystem;
+    if (precedes_base && !is_cached) continue;
+    if (state.records.get_section_digest(section) != (is_cached ? selected : base).records.get_section_digest(section))
+      return true;
+  }
+  return false;
+}
+
 void note_discarded_inputs(Selection& selection, const Evidence& evidence, const Inputs& candidates) {
   pb::Ancestry ancestry = read_ancestry(selection.state->records);
   (*ancestry.add_sources() = selection.ancestor).set_next_epoch(UINT64_MAX);
@@ -161,7 +185,7 @@ void note_discarded_inputs(Selection& selection, const Evidence& evidence, const
     position.set_generation(encode_generation(read_generation(state.records)));
     position.set_epoch(state.epoch);
     position.set_hash(state.hash);
-    return !descends_from(ancestry, position);
+    return !descends_from(ancestry, position) || has_other_unsealed_writes(state, selection);
   };
   Inputs discarded;
   for (const Input* input : list_current_inputs(evidence)) {
