@@ -68,3 +68,14 @@ import. If so, every file with that name asks, also after the finalization, unti
 
 The service previews one request. Merging the batches covers files of up to 1,000 commands exactly, apart from guards that judge a
 batch by its net effect. A later part that fails on a record of an earlier part is reported as unverified, not as rejected.
+
+## A renamed file before the finalization
+
+The checkpoint of 0.5 was stored under the file's name, and that module cannot list checkpoints, so a renamed file was a new import.
+
+| Option | Why not |
+| --- | --- |
+| Store it under the digest of the first command | An edit of that line is then a new import, and a batch writes only one checkpoint |
+| One checkpoint for all files | Unrelated files would ask while any import is incomplete |
+| A sample of the applied digests in the text | 255 characters hold about 16, so a file that keeps few applied lines escapes |
+| **Consecutive keys, and the audit trail for edits** | Chosen. One dry run for each file name that was imported before the finalization. The text bounds the part of the audit trail to read |

@@ -15,7 +15,7 @@ from clustermapctl.import_batches import Batch, ImportFile
 from clustermapctl.import_checkpoint import Checkpoint, CheckpointChangedError, find_checkpoint, format_import_id
 from clustermapctl.import_checkpoint import list_checkpoints, read_checkpoint
 from clustermapctl.import_preview import preview_import
-from clustermapctl.import_release_0_5 import FILE_ID_PREFIX, LegacyCheckpoint
+from clustermapctl.import_release_0_5 import FILE_ID_PREFIX, LegacyCheckpoint, find_legacy_checkpoint
 from clustermapctl.import_state import DaemonInventory, list_created_records, list_missing_records
 from clustermapctl.operation import EXIT_MISSING_RECORDS, Invocation, UsageError
 from clustermapctl.values import MAX_BATCH_SIZE
@@ -39,11 +39,11 @@ def _read_import_file(path: str) -> ImportFile:
 def _open_checkpoint(client: Client, file: ImportFile, request_id: str | None) -> _AnyCheckpoint:
     items = list_checkpoints(client)
     import_id = format_import_id(request_id) if request_id else None
-    if import_id and any(item["id"] == import_id for item in items or ()):
+    ids = {item["id"] for item in items or ()}
+    if import_id and import_id in ids:
         return Checkpoint(client, file, import_id, read_checkpoint(client, import_id), is_named=True)
-    legacy = LegacyCheckpoint(client, file, request_id)
-    is_legacy_closed = any(item["id"] == format_import_id(legacy.id) for item in items or ())
-    if items is None or (not is_legacy_closed and (legacy.applied_digests or legacy.is_ambiguous)):
+    legacy = find_legacy_checkpoint(client, file, request_id, lambda name: format_import_id(name) in ids)
+    if items is None or legacy.applied_digests or legacy.is_ambiguous:
         return legacy
     if import_id:
         return Checkpoint(client, file, import_id, None, is_named=True)
@@ -54,6 +54,8 @@ def _plan_batches(invocation: Invocation, file: ImportFile, checkpoint: _AnyChec
     if isinstance(checkpoint, LegacyCheckpoint) and checkpoint.is_ambiguous:
         close_command = f"clustermapctl checkpoint close {shlex.quote(checkpoint.id)}"
         hint = "" if invocation.options.request_id else f", or run `{close_command}` after the finalization"
+        if not checkpoint.is_same_name:
+            hint += "; if this file is its correction, give it that name"
         raise UsageError(
             f"import {checkpoint.id} may have applied commands of this file, and release 0.5 has not recorded which; "
             f"remove those from the file, and pass a new --request-id{hint}"
@@ -83,7 +85,10 @@ def import_file(invocation: Invocation) -> Any:
                 checkpoint.close()
             break
         except CheckpointChangedError:
-            checkpoint = checkpoint.reload()
+            if isinstance(checkpoint, LegacyCheckpoint):
+                checkpoint = _open_checkpoint(client, file, options.request_id)
+            else:
+                checkpoint = checkpoint.reload()
     summary = {
         "status": "applied",
         "command_count": len(commands),

@@ -21,7 +21,7 @@ def _compute_short_digest(text: str) -> str:
     return base64.urlsafe_b64encode(hashlib.sha256(text.encode()).digest()).decode()[:DIGEST_LENGTH]
 
 
-def _compute_command_digest(command: Any) -> str:
+def compute_command_digest(command: Any) -> str:
     """Neither the order of the fields, nor `force`, nor the spelling of a number makes it another command."""
     fields = {
         name: int(value) if isinstance(value, float) and value.is_integer() else value
@@ -57,7 +57,7 @@ class ImportFile:
     def __init__(self, path: str, entries: list[Entry]) -> None:
         self.source = json.dumps(os.path.basename(path))[1:-1][:_MAX_SOURCE_LENGTH]
         self.entries = entries
-        self.digests = list(map(_compute_command_digest, flatten_commands(entry.command for entry in entries)))
+        self.digests = list(map(compute_command_digest, flatten_commands(entry.command for entry in entries)))
         self.file_digest = _compute_short_digest("".join(self.digests))
 
     def split_batches(

@@ -609,3 +609,34 @@ def test_release_0_5_repeats_no_line_that_another_file_has_skipped(create_cluste
         path = write_commands(tmp_path, repeated_commands)
         assert "--request-id" in ctl.run_command(f"import {path} --force", 2).stderr
     assert list_values(ctl, prefix) == ["later"] * 3
+
+
+@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_renamed_file_repeats_no_line_that_release_0_5_has_applied(create_cluster, tmp_path, prefix, is_finalized):
+    cluster = create_cluster(member_count=1, start=False)
+    member, ctl = cluster.members[0], Clustermapctl(cluster)
+    program, member.program = member.program, f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd"
+    cluster.start()
+
+    def write_file(name, commands):
+        return write_commands(tmp_path, commands).rename(tmp_path / name)
+
+    commands = [*make_attributes(prefix, 3), UNSAFE_COMMAND]
+    ctl.run_command(f"import {write_file('complete', make_attributes(f'{prefix}-complete', 1))}")
+    ctl.run_command(f"import {write_file('original', commands)} --batch-size 1", 4)
+    overwrite_attributes(ctl, prefix, 3)
+    overwrite_attributes(ctl, f"{prefix}-complete", 1)
+    if is_finalized:
+        member.kill()
+        member.program = program
+        cluster.start()
+        ctl.run_command("upgrade finalize --yes")
+    for edited_commands in (commands[:3], commands[2:], commands[::-1]):
+        assert "file:original" in ctl.run_command(f"import {write_file('edited', edited_commands)} --force", 2).stderr
+    path = write_file("repeated", make_attributes(f"{prefix}-complete", 1))
+    assert "file:complete" in ctl.run_command(f"import {path}", 2).stderr
+    ctl.run_command(f"import {write_file('unrelated', make_attributes(f'{prefix}-unrelated', 1))}")
+    assert list_values(ctl, f"{prefix}-unrelated") == ["imported"]
+    assert ctl.get_json(f"import {write_file('renamed', commands)} --force")["resumed_count"] == 3
+    assert list_values(ctl, prefix) + list_values(ctl, f"{prefix}-complete") == ["later"] * 4
