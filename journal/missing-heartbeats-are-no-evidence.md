@@ -37,3 +37,12 @@ must even without peers. Without a majority it needs the reports of the highest 
 - Without a majority, hung daemons go down after about 8 s instead of 5 s, and only if two hosts report them.
 - A side whose daemons all stall sends what a hung side sends, and the other side's heartbeats to it are unanswered in both
   cases. So it loses, even if it would have ranked higher.
+
+## A side that stalls as a whole
+
+The second cost was listed as a wrong answer, because part of the lower side may be down already when the higher one loses. No rule
+avoids it. `SideThatStallsIsJudgedAsOneThatHangsAndOneWholeSideRemains` runs each seed with a stall and with a hang of the higher
+side, and the states are equal at every step: neither sends heartbeats, and the partition hides whether it answers them. A rule
+that kept the stalled side would keep a hung one as the only side that is up. In 300 seeds the higher side lost 39 times, never within
+6.4 s of the stall's start, and 5 times after part of the lower side had gone down. That part booted again, no step had all
+daemons down, and exactly one whole side was up in the end.

@@ -61,7 +61,8 @@ TEST(SelectionTest, IgnoredInputIsDiscardedIfOnlyItsUnsealedResultsAreNewer) {
     return store;
   };
   const auto is_discarded = [](const Input& source, const Input& ignored) {
-    const Decisions decisions{.source_index = 0, .ignores_newer_inputs = true, .pending_entries = PendingDecision::kApply};
+    const Decisions decisions{
+        .source_index = 0, .ignores_newer_inputs = true, .pending_entries = PendingDecision::kApply};
     return select_source({.inputs = {source, ignored}}, decisions)->has_discarded_changes;
   };
   const std::string fence_key = std::string(map::kBlocklistPrefix) + "fence";
