@@ -5,6 +5,7 @@
 
 #include "map/acting_requests.h"
 #include "map/copies.h"
+#include "net/event_loop.h"
 
 namespace clustermap::controller {
 namespace {
@@ -34,6 +35,14 @@ PoolAnalysis sum_pgs(const PgAnalyzer::Pool& pool, EpochNumber& oldest_needed_ep
 }
 
 }  // namespace
+
+pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis) {
+  pb::ControllerAnswer answer;
+  answer.set_expects_reports(analysis.expects_reports);
+  for (const auto& [id, pool] : analysis.pools) *answer.add_pools() = pool.usage;
+  answer.mutable_daemons()->Assign(analysis.daemons.begin(), analysis.daemons.end());
+  return answer;
+}
 
 void PgAnalyzer::set_inputs(RecordSet records, StatusTable table, EpochNumber epoch, std::set<DaemonId> failed_ids) {
   epoch_ = epoch;
@@ -95,11 +104,16 @@ bool PgAnalyzer::has_failed(std::optional<DaemonId> id) const {
   return daemon != nullptr && !daemon->up() && daemon->up_from_epoch() != 0;
 }
 
+const DaemonReport* PgAnalyzer::find_daemon_report(std::optional<DaemonId> id) const {
+  const Daemon* daemon = find_entry(id);
+  return daemon == nullptr ? nullptr : daemon->report;
+}
+
 const PgReport* PgAnalyzer::find_report(PoolId pool_id, const map::Placement& placement) const {
-  const Daemon* primary = find_entry(placement.primary);
-  if (primary == nullptr || primary->report == nullptr) return nullptr;
-  const auto entry = primary->report->pgs.find({pool_id, placement.pg});
-  return entry == primary->report->pgs.end() ? nullptr : &entry->second;
+  const DaemonReport* report = find_daemon_report(placement.primary);
+  if (report == nullptr) return nullptr;
+  const auto entry = report->pgs.find({pool_id, placement.pg});
+  return entry == report->pgs.end() ? nullptr : &entry->second;
 }
 
 bool PgAnalyzer::is_complete(const PgReport& report, std::optional<DaemonId> id) const {
@@ -145,6 +159,7 @@ bool PgAnalyzer::try_update_pgs() {
   if (pg_count > kMaxAnalyzedPgCount) return false;
   if (std::exchange(is_up_to_date_, true)) return true;
   placements_.update_placements(records_);
+  const int64_t now_ms = net::get_unix_time_ms();
   const DaemonFilter changed_reports = find_changed_reports();
   std::vector<DaemonId> changed_ids;
   std::ranges::set_symmetric_difference(examined_failed_ids_, failed_ids_, std::back_inserter(changed_ids));
@@ -157,7 +172,11 @@ bool PgAnalyzer::try_update_pgs() {
     for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
       if (has_new_min_size || placements.is_updated[pg] || changed_reports.may_contain(pool.pgs[pg].primary_id) ||
           (!changed_failures.is_empty() && placements.may_use_daemon(pg, changed_failures))) {
-        pool.pgs[pg] = summarize_pg(*pool.record, placements.get_placement(pg), pool.pgs[pg]);
+        const PgSummary previous = pool.pgs[pg];
+        PgSummary& summary = pool.pgs[pg] = summarize_pg(*pool.record, placements.get_placement(pg), previous);
+        const bool has_same_state = summary.state == previous.state && previous.since_ms != 0 &&
+                                    summary.is_below_min_size == previous.is_below_min_size;
+        summary.since_ms = has_same_state ? previous.since_ms : now_ms;
       }
     }
   }

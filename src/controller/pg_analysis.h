@@ -26,6 +26,8 @@ struct PgAnalysis {
   EpochNumber oldest_needed_epoch = UINT64_MAX;
 };
 
+pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis);
+
 // Keeps the state of every PG, and examines one again only if its placement, one of its daemons or its primary's
 // report has changed. Does no I/O.
 class PgAnalyzer {
@@ -36,6 +38,7 @@ class PgAnalyzer {
     EpochNumber epoch = 0;  // That of the report if the PG is clean, and otherwise the last in which it was.
     uint64_t mapping_hash = 0;
     EpochNumber min_interval_epoch = 0;  // The current interval did not start before it.
+    int64_t since_ms = 0;                // The Unix time of the last change of `state` or `is_below_min_size`.
     DaemonId primary_id = map::kNoDaemon;
     State state = State::kUnreported;
     bool is_below_min_size = false;
@@ -68,6 +71,8 @@ class PgAnalyzer {
 
   bool is_mark_down_due(std::optional<DaemonId> id) const { return id && failed_ids_.contains(*id); }
   const fb::Daemon* find_daemon(std::optional<DaemonId> id) const;
+  // Returns null unless the daemon has reported since its latest boot.
+  const DaemonReport* find_daemon_report(std::optional<DaemonId> id) const;
   const PgReport* find_report(PoolId pool_id, const map::Placement& placement) const;
   // Whether `id` has all data of the PG. A daemon that has booted since the report may have missed writes.
   bool is_complete(const PgReport& report, std::optional<DaemonId> id) const;

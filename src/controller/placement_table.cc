@@ -52,6 +52,12 @@ bool PoolPlacements::may_use_daemon(uint32_t pg, const DaemonFilter& filter) con
          std::ranges::any_of(set->second, [&](const auto& id) { return id && filter.may_contain(*id); });
 }
 
+bool PoolPlacements::uses_daemon(uint32_t pg, DaemonId id) const {
+  if (std::ranges::count(get_daemon_ids().subspan(size_t{pg} * size_, size_), id) > 0) return true;
+  const auto set = acting_sets_.empty() ? acting_sets_.end() : acting_sets_.find(pg);
+  return set != acting_sets_.end() && std::ranges::count(set->second, std::optional(id)) > 0;
+}
+
 void PoolPlacements::set_placement(map::Placement placement) {
   const uint32_t pg = placement.pg;
   placement.daemons.resize(size_);

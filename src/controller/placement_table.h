@@ -40,6 +40,10 @@ class PoolPlacements {
   map::Placement get_placement(uint32_t pg) const;
   // Whether a daemon of the PG, or of its temporary acting set, may be in `filter`.
   bool may_use_daemon(uint32_t pg, const DaemonFilter& filter) const;
+  // The same for one daemon, without false positives.
+  bool uses_daemon(uint32_t pg, DaemonId id) const;
+  // The daemons of all PGs, with map::kNoDaemon for each copy that has none.
+  std::span<const DaemonId> get_daemon_ids() const { return daemon_ids_; }
   void set_placement(map::Placement placement);
 
   // By PG: the last update of the table has placed it again, because it or one of its daemons may have changed.

@@ -28,18 +28,11 @@ std::string join_names(const std::vector<std::string>& names) {
   return count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - count);
 }
 
-pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis) {
-  pb::ControllerAnswer answer;
-  answer.set_expects_reports(analysis.expects_reports);
-  for (const auto& [id, pool] : analysis.pools) *answer.add_pools() = pool.usage;
-  answer.mutable_daemons()->Assign(analysis.daemons.begin(), analysis.daemons.end());
-  return answer;
-}
-
 }  // namespace
 
 void StatusMonitor::clear_notices() {
   queries_.clear();
+  pg_reader_.clear_queries();
   if (!std::exchange(listening_start_, std::nullopt) && table_.get_reports().empty()) return;
   table_ = {};
   analysis_ = {};
@@ -100,11 +93,13 @@ void StatusMonitor::start_analysis() {
         auto answer = query ? check_copies(analyzer_, *query, context) : std::nullopt;
         return std::pair(analyzer_.compute_analysis(), std::move(answer));
       },
-      [this, usage_query_ids, query, listening_time, term = term_, start_time = now_](auto result) {
+      [this, usage_query_ids, query, listening_time, term = term_, start_time = now_,
+       epoch = state_.epoch](auto result) {
         is_analysis_running_ = false;
         if (term != term_) return;
         analysis_ = std::move(result.first);
         analysis_listening_time_ = listening_time;
+        pg_reader_.set_analysis(analysis_, epoch, kFullRatio);
         resume_time_ = now_ + std::min<ServiceTime>(kIdleTimeFactor * (now_ - start_time), std::chrono::seconds(1));
         if (query) send_answer(query->query_id(), std::move(result.second));
         for (const uint64_t id : usage_query_ids) send_answer(id, make_usage_answer(analysis_));
@@ -247,6 +242,7 @@ void StatusMonitor::read_histories(std::map<PoolId, std::vector<PgSinceEpoch>> p
 void StatusMonitor::answer_query(const pb::ControllerQuery& query,
                                  std::function<void(pb::ControllerAnswer)> on_answer) {
   if (query.has_peering()) return answer_peering_query(query, std::move(on_answer));
+  if (PgReader::is_own_query(query)) return pg_reader_.add_query(query, std::move(on_answer));
   const auto has_same_id = [&](const Query& other) { return other.message.query_id() == query.query_id(); };
   const auto has_same_kind = [&](const Query& other) {
     return other.message.needs_evidence() == query.needs_evidence();

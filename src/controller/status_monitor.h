@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "controller/pg_analysis.h"
+#include "controller/pg_reader.h"
 #include "controller/placement_history.h"
 #include "controller/unpeered_pgs.h"
 #include "map/records_generated.h"
@@ -36,6 +37,7 @@ class StatusMonitor {
   void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now) {
     if (!changed_keys) snapshot_time_ = now;
     history_.add_epoch(state_.records, state_.epoch, changed_keys, now);
+    pg_reader_.add_epoch(state_.epoch, !changed_keys || std::ranges::any_of(*changed_keys, is_placement_key));
   }
   void add_notice(const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now) {
     table_.add_notice(records_, entry, now);
@@ -102,6 +104,7 @@ class StatusMonitor {
   PgAnalyzer analyzer_;             // Used only by the thread of `background_`.
   UnpeeredPgTracker unpeered_pgs_;  // Likewise.
   net::BackgroundThread background_;
+  PgReader pg_reader_{background_, analyzer_};
   ActingSetReader acting_set_reader_;
   ServiceTime next_read_time_{};  // Of `acting_set_reader_`. The maximum while it reads.
 };

@@ -32,7 +32,10 @@ void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNotice
   if (report.up_from_epoch == sender->up_from_epoch() && message.sequence() < report.sequence) return;
   report.sequence = message.sequence();
   pg_report_count_ -= report.pgs.size();
-  if (std::exchange(report.up_from_epoch, sender->up_from_epoch()) != sender->up_from_epoch()) report.pgs.clear();
+  if (std::exchange(report.up_from_epoch, sender->up_from_epoch()) != sender->up_from_epoch()) {
+    report.pgs.clear();
+    report.blocker_ids.clear();
+  }
   report.used_bytes = message.used_bytes();
   report.capacity_bytes = message.capacity_bytes();
   report.time = now;
@@ -63,6 +66,7 @@ void StatusTable::remove_contradicted_reports(const RecordReader& records, const
     if (stored == report.pgs.end() || stored->second.epoch > message.epoch()) continue;
     if (stored->second.state == pg.state() && std::ranges::equal(stored->second.complete_ids, pg.complete_daemon_ids()))
       continue;
+    report.blocker_ids.erase(stored->first);
     report.pgs.erase(stored);
     --pg_report_count_;
   }
@@ -74,6 +78,7 @@ void StatusTable::remove_expired_reports(ServiceTime now) {
     if (now - report->oldest_pg_time < kReportLifetime) continue;
     DaemonReport& edited = edit_report(id);
     pg_report_count_ -= absl::erase_if(edited.pgs, is_expired);
+    absl::erase_if(edited.blocker_ids, [&](const auto& entry) { return !edited.pgs.contains(entry.first); });
     edited.oldest_pg_time = now;
     for (const auto& [key, pg] : edited.pgs) edited.oldest_pg_time = std::min(edited.oldest_pg_time, pg.time);
   }

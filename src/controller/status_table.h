@@ -31,6 +31,8 @@ struct DaemonReport {
   ServiceTime time{};
   ServiceTime oldest_pg_time{};                                      // A lower bound of the times in `pgs`.
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, PgReport> pgs;  // By pool id and PG.
+  // Likewise, for the few inactive PGs of `pgs` that name the daemons which they wait for.
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, std::vector<DaemonId>> blocker_ids;
 
   double get_used_ratio() const {
     return capacity_bytes == 0 ? 0 : static_cast<double>(used_bytes) / static_cast<double>(capacity_bytes);
@@ -46,6 +48,7 @@ class StatusTable {
   // Further PGs count as unreported.
   static constexpr size_t kMaxPgReportCount = 1 << 21;
   static constexpr size_t kMaxPgReportsPerDaemon = 1 << 15;
+  static constexpr int kMaxBlockerCount = 16;  // Of one PG.
 
   // Ignores a notice that is no status report, or is not from the process that `records` show as up.
   void add_notice(const RecordReader& records, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now);
