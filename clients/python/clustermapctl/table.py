@@ -201,6 +201,7 @@ _CUSTOMIZATIONS = {
         [
             Argument("--client-prefix", "for an orchestrator: only these clients, whoever created them"),
             make_empty_value("--all-clients", "client_prefix", "for an orchestrator: also those of other tokens"),
+            Argument("--scoped-reads", "its scope limits its reads too", action="store_const", const=True),
             *_SECRET_OPTIONS,
         ],
         options="role", run=writes.submit_token_secret, render=views.render_token, can_wait=False,

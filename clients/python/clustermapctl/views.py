@@ -88,8 +88,8 @@ def render_readiness(readiness: Any) -> list[str]:
 
 def render_status(status: Any) -> list[str]:
     reachable_count = sum(member["reachable"] for member in status["members"])
-    is_healthy = status["quorum"] and not status["health"]
-    warning_count = format_count(len(status["health"]), "warning")
+    is_healthy = status["quorum"] and not status["health"] and status.get("severity", "ok") == "ok"
+    warning_count = format_count(len(status["health"]), "warning") if status["health"] else "no details for this token"
     fields = {
         "cluster": status.get("cluster_id"),
         "health": "ok" if is_healthy else f"{status.get('severity', 'warning')} ({warning_count})",

@@ -1,0 +1,156 @@
+"""A token with `scoped_reads` learns nothing about the clients and commands of other tenants."""
+
+import base64
+import json
+import re
+
+import pytest
+
+from harness import wait_until
+from harness.clustermapctl import Clustermapctl
+from harness.open_requests import start_request
+from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
+from harness.tokens import create_token, hash_token
+
+PUBLIC_KEYS = [base64.b64encode(bytes(range(32))).decode()]
+# Each name that no scoped token may see contains this text.
+HIDDEN = "hidden"
+SCOPES = {
+    "by-prefix": {"role": "orchestrator", "client_prefix": "blue-"},
+    "by-pool": {"role": "orchestrator", "pools": ["blue"]},
+    "by-both": {"role": "reader", "client_prefix": "blue-", "pools": ["blue"]},
+}
+
+
+def make_grant(name, **pools):
+    return {"type": "client.grant", "name": name, "public_keys": PUBLIC_KEYS, "pools": pools}
+
+
+def list_changes(page):
+    return [(change["name"], change["item"] is not None) for epoch in page["items"] for change in epoch["changes"]]
+
+
+@pytest.fixture(scope="module")
+def member(open_cluster):
+    """The secret of each token in SCOPES is its name."""
+    with open_cluster(member_count=1) as cluster:
+        member = cluster.members[0]
+        create_daemon(cluster, 1)
+        for name in ("blue", "green"):
+            cluster.apply_command({"type": "pool.create", "name": name, "pg_count": 8, "size": 1, "force": True})
+        for name, scope in SCOPES.items():
+            fields = {"name": name, "token_sha256": hash_token(name), "scoped_reads": True}
+            cluster.apply_command({"type": "token.create"} | fields | scope)
+        other_token = create_token(cluster, f"{HIDDEN}-token", "orchestrator")
+        commands = [
+            make_grant(f"{HIDDEN}-revoked", green="rw"),
+            {"type": "client.revoke", "name": f"{HIDDEN}-revoked"},
+            make_grant(f"{HIDDEN}-without-grants"),
+            make_grant(f"{HIDDEN}-in-both-pools", blue="r", green="rw"),
+            {"type": "client.assign", "name": f"{HIDDEN}-in-both-pools", "instance_ids": ["a"], "host": "host1"},
+            {"type": "blocklist.add", "client": f"{HIDDEN}-in-both-pools", "instance_id": "b"},
+            {"type": "blocklist.add", "client": f"{HIDDEN}-absent", "instance_id": "b"},
+        ]
+        for command in commands:
+            assert member.send_command(command, token=other_token).status == 200
+        credentials = grant_client(cluster, f"{HIDDEN}-connected", {"green": "rw"})
+        connection = send_hello(cluster, member.subscriber_port, credentials, features=(1 << 32) - 1)
+        expect_event(connection, "heartbeat")
+        assert member.send_command(make_grant("blue-1", blue="rw"), token="by-prefix").status == 200
+        cluster.apply_command({"type": "blocklist.add", "client": "blue-1", "instance_id": "a"})
+        yield member
+
+
+@pytest.mark.parametrize("token", SCOPES)
+def test_no_route_shows_another_tenant(member, token):
+    paths = member.get("/v1/openapi.json").json["paths"]
+    targets = [path for path, methods in paths.items() if "get" in methods and "{" not in path and path != "/v1/backup"]
+    targets += [f"/v1/epochs/{epoch}" for epoch in range(1, member.get_status()["epoch"] + 1)]
+    targets += [f"/v1/epochs?since=1&{query}" for query in ("changes=true", "previous_items=true", "prefix=hid")]
+    targets += [f"/v1/clients?{query}" for query in ("pool=blue", "pool=green", "host=host1", "prefix=hid", "limit=1")]
+    targets += ["/v1/commands?order=desc", "/v1/sessions?client="]
+
+    def list_revealing_targets(token):
+        # A cursor is a name in hexadecimal.
+        pattern = re.compile(f"{HIDDEN}|{HIDDEN.encode().hex()}".encode())
+        return {target for target in targets if pattern.search(member.get(target, token=token).body)}
+
+    assert list_revealing_targets(token) == set()
+    expected_targets = {"/v1/clients", "/v1/blocklist", "/v1/tokens", "/v1/commands", "/v1/sessions"}
+    wait_until(lambda: expected_targets <= list_revealing_targets(None), "the names in the answers to an admin")
+
+
+@pytest.mark.parametrize("token", SCOPES)
+def test_own_records_are_visible(member, token):
+    def list_values(target, field):
+        return [item[field] for item in member.get(target, token=token).json["items"]]
+
+    assert "blue-1" in list_values("/v1/clients", "name")
+    assert "blue-1" in list_values("/v1/clients?pool=blue", "name")
+    assert list_values("/v1/blocklist?client=blue-1", "instance_id") == ["a"]
+    assert list_values("/v1/tokens", "name") == [token]
+    assert list_values("/v1/pools", "name") == (["blue"] if "pools" in SCOPES[token] else ["blue", "green"])
+    assert list_values("/v1/daemons", "id") == [1]
+    assert set(list_values("/v1/commands", "principal")) <= {token}
+    changes = list_changes(member.get("/v1/epochs?since=1&name=blue-1", token=token).json)
+    assert changes == [("blue-1", True), ("blue-1 a", True)]
+    for target in ("/v1/clients/blue-1", "/v1/sessions?client=blue-1", "/v1/topology", "/v1/placement?pool=blue&pg=0"):
+        assert member.get(target, token=token).status == 200, target
+
+
+@pytest.mark.parametrize("token", SCOPES)
+def test_explicit_reads_of_another_tenant_fail(member, token):
+    name = f"{HIDDEN}-connected"
+    assert member.get(f"/v1/clients/{name}", token=token).status == 404
+    targets = [f"/v1/sessions?client={name}", f"/v1/instances?client={name}&instance_id=a", "/v1/faults"]
+    targets += [f"/v1/barrier?epoch=1&client=blue-1&client={name}", "/v1/commands?principal=admin", "/v1/health"]
+    for target in targets:
+        response = member.get(target, token=token)
+        assert response.status == 403 and "scoped_reads" in response.json["error"]["message"], target
+
+
+@pytest.mark.parametrize("token", SCOPES)
+def test_watch_skips_other_tenants_and_gets_own_deletion(member, token):
+    cluster, name = member.cluster, f"blue-watched-{token}"
+    epoch = cluster.apply_command(make_grant(name, blue="rw"))["epoch"]
+    watch = start_request(member, f"/v1/epochs?since={epoch + 1}&wait_ms=60000&kind=client", token)
+    cluster.apply_command(make_grant(f"{HIDDEN}-{token}", green="rw"))
+    cluster.apply_command({"type": "client.revoke", "name": f"{HIDDEN}-{token}"})
+    cluster.apply_command({"type": "client.revoke", "name": name})
+    assert list_changes(json.load(watch.getresponse())) == [(name, False)]
+
+
+def test_client_that_leaves_the_scope_is_deleted_from_the_watch(member):
+    epoch = member.cluster.apply_command(make_grant("blue-moved", blue="rw"))["epoch"]
+    for pools in ({"green": "rw"}, {"green": "r"}, {"blue": "r"}):
+        member.cluster.apply_command(make_grant("blue-moved", **pools))
+    page = member.get(f"/v1/epochs?since={epoch}&previous_items=true", token="by-both").json
+    assert list_changes(page) == [("blue-moved", True), ("blue-moved", False), ("blue-moved", True)]
+    assert "green" not in json.dumps(page)
+
+
+def test_keys_of_a_scoped_token_never_get_the_access_section(member):
+    def send_command(command):
+        return member.send_command(command, token="by-prefix").json.get("error", {}).get("code")
+
+    member.cluster.apply_command(make_grant("blue-by-admin"))
+    set_keys = {"type": "client.set_keys", "name": "blue-by-admin", "public_keys": PUBLIC_KEYS}
+    assert send_command(set_keys) == "forbidden"
+    assert send_command(make_grant("blue-by-admin") | {"sections": ["topology", "pools", "access"]}) == "forbidden"
+    assert send_command(make_grant("blue-by-admin")) is None
+    assert send_command(set_keys) is None
+    for name in ("blue-1", "blue-by-admin"):
+        assert member.get(f"/v1/clients/{name}").json["item"]["sections"] == ["topology", "pools"]
+
+
+def test_tool_works_with_a_scoped_token(member):
+    tool = Clustermapctl(member.cluster)
+    assert "requires pools or" in tool.run_command("token create all --role reader --scoped-reads", 3).stderr
+    tool.run_command("token create red --role orchestrator --client-prefix red- --scoped-reads --secret-file red")
+    options = "--token-file red"
+    tool.run_command(f"client grant red-1 --public-key {PUBLIC_KEYS[0]} --pool blue:rw {options}")
+    tool.run_command(f"client assign red-1 a --wait {options}")
+    assert [item["name"] for item in tool.get_json(f"client list {options}")["items"]] == ["red-1"]
+    assert "red-1" in tool.run_command(f"epoch show {member.get_status()['epoch']} {options}").stdout
+    assert "scoped_reads" in tool.run_command(f"health {options}", 3).stderr
+    tool.run_command(f"status {options}")
