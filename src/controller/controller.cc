@@ -13,6 +13,7 @@
 #include "controller/notice_queue.h"
 #include "controller/peering_tracker.h"
 #include "controller/pool_stepper.h"
+#include "controller/rejected_commands.h"
 #include "controller/relay_clocks.h"
 #include "controller/slow_paths.h"
 #include "controller/source_tracker.h"
@@ -90,6 +91,7 @@ class Controller {
   struct Pipeline {
     BatchSchedule schedule;
     bool is_waiting_for_reply = false;
+    RejectedCommands rejections{};
   };
 
   ServiceTime get_service_time() const { return std::chrono::duration_cast<ServiceTime>(service_time_); }
@@ -223,6 +225,10 @@ class Controller {
                                  slow_paths_.list_warnings(records_, now), pool_stepper_.list_warnings(now)}) {
       message.mutable_warnings()->Add(warnings.begin(), warnings.end());
     }
+    for (const Pipeline* pipeline :
+         {&failures_, &boots_, &witness_changes_, &mark_outs_, &expiries_, &fullness_changes_, &pool_steps_}) {
+      pipeline->rejections.append_warning(now, *message.mutable_warnings());
+    }
     if (const auto epoch = status_.get_oldest_needed_epoch()) message.set_oldest_needed_epoch(*epoch);
     replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_GATEWAY, payload);
   }
@@ -267,15 +273,16 @@ class Controller {
   void submit_due_commands(Pipeline& pipeline, const CommandBodies& pending,
                            const BatchSchedule::Evidence& evidence = {}) {
     if (pipeline.is_waiting_for_reply) return;
+    pipeline.rejections.retain_commands(pending);
+    CommandBodies bodies = pipeline.schedule.select_batch(pending, get_service_time(), evidence);
     pb::ReplicaRequest request;
-    for (std::string& body : pipeline.schedule.select_batch(pending, get_service_time(), evidence)) {
-      add_command(request, std::move(body));
-    }
+    for (const std::string& body : bodies) add_command(request, body);
     if (!request.has_submit()) return;
     request.mutable_submit()->set_single_epoch(true);
     pipeline.is_waiting_for_reply = true;
-    replica_.send_request(std::move(request), [&pipeline](const pb::ReplicaEvent& reply) {
+    replica_.send_request(std::move(request), [this, &pipeline, bodies = std::move(bodies)](const auto& reply) {
       pipeline.is_waiting_for_reply = false;
+      pipeline.rejections.add_answers(bodies, reply.submit_reply().answers(), get_service_time());
       log_unapplied_commands(reply);
     });
   }

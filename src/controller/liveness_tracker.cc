@@ -37,7 +37,17 @@ constexpr ServiceTime kBeaconRequestInterval{500};
 constexpr int kMaxFlapDelayFactor = 32;
 // The reports of a rack that is cut off may start this much later than those against it.
 constexpr ServiceTime kRackReportDelay{10'000};
-constexpr ptrdiff_t kMaxNamedDaemonCount = 10;
+constexpr size_t kMaxNamedDaemonCount = 10;
+// Restarts that are further apart are not in quick succession.
+constexpr ServiceTime kRestartWindow = std::chrono::minutes(10);
+// A crash loop has ended once the daemon has run for this many times as long as before its last restart.
+constexpr int kStableUptimeFactor = 3;
+constexpr ServiceTime kMinStableUptime = std::chrono::seconds(15);
+
+std::string format_ids(std::span<const DaemonId> ids) {
+  const std::span named_ids = ids.first(std::min(ids.size(), kMaxNamedDaemonCount));
+  return fmt::format("{}{}", fmt::join(named_ids, ", "), named_ids.size() < ids.size() ? ", ..." : "");
+}
 
 bool is_shutdown_of_boot(const pb::DaemonNotice& notice, const fb::Daemon& sender) {
   const EpochNumber ended_boot_epoch = notice.shutdown_up_from_epoch();
@@ -150,11 +160,16 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
   std::vector<const fb::Daemon*> down_daemons;
   std::set<std::string_view> live_racks;
   std::map<std::string_view, int> up_surpluses;
+  held_ids_.noin = held_ids_.overdue_out = held_ids_.failed_out = {};
+  std::erase_if(restarts_, [&](const auto& item) {
+    return now - item.second.last_time > kRestartWindow || find_daemon(item.first) == nullptr;
+  });
   records_.scan_records(map::kDaemonPrefix, "", [&](std::string_view, std::string_view value) {
     if (const auto* daemon = map::decode_record<fb::Daemon>(value)) {
       (daemon->up() ? up_daemons : down_daemons).push_back(daemon);
       up_surpluses[to_view(daemon->rack())] += daemon->up() ? 1 : -1;
       if (daemon->up()) live_racks.insert(to_view(daemon->rack()));
+      if (daemon->up() && !daemon->is_in() && daemon->mark_in_on_boot()) held_ids_.noin.push_back(daemon->id());
     }
     return true;
   });
@@ -162,18 +177,17 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
   for (const auto& [rack, up_surplus] : up_surpluses) {
     if (up_surplus < 0) mostly_down_racks_.emplace(rack);
   }
-  overdue_out_count_ = 0;
-  // A new or replaced daemon is also marked in at its boot, but has had none.
-  failed_out_count_ = std::ranges::count_if(down_daemons, [](const fb::Daemon* daemon) {
-    return !daemon->is_in() && daemon->mark_in_on_boot() && daemon->up_from_epoch() != 0 &&
-           daemon->down_reason() != fb::DownReason::Replaced;
-  });
   for (const fb::Daemon* daemon : down_daemons) {
+    // A new or replaced daemon is also marked in at its boot, but has had none.
+    if (!daemon->is_in() && daemon->mark_in_on_boot() && daemon->up_from_epoch() != 0 &&
+        daemon->down_reason() != fb::DownReason::Replaced) {
+      held_ids_.failed_out.push_back(daemon->id());
+    }
     // When a rack returns, each of its daemons gets the whole interval to boot.
     DaemonTimers& timers = get_timers(*daemon, now);
     if (!daemon->is_in() || !live_racks.contains(to_view(daemon->rack()))) timers.out_timer_start = now;
     if (daemon->is_in() && now - timers.state_start >= settings_.down_out_interval + kBlockedWarningDelay) {
-      ++overdue_out_count_;
+      held_ids_.overdue_out.push_back(daemon->id());
     }
   }
   reports_.count_daemons(up_daemons);
@@ -201,7 +215,7 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
   if (is_mass_silence) mass_silence_time_ = now;
   // The daemons do not all return at the same moment.
   const bool is_guarded = mass_silence_time_ && now - *mass_silence_time_ < timeout / 2;
-  held_silent_count_ = 0;
+  held_ids_.silent.clear();
   for (const fb::Daemon* daemon : up_daemons) {
     const ServiceTime silence = get_silence(daemon);
     if (silence >= kMissedBeaconAge) {
@@ -213,7 +227,7 @@ void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_dae
     if (silence < timeout) continue;
     const bool is_past_guards = silence >= kMaxGuardTimeouts * timeout;
     if (is_guarded && !is_past_guards && !reports_.is_reported(daemon->id())) {
-      ++held_silent_count_;
+      held_ids_.silent.push_back(daemon->id());
       continue;
     }
     FailureEvidence& evidence = get_evidence(*daemon);
@@ -288,7 +302,7 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
            now - item.second.time >= kBootNoticeLifetime;
   });
   CommandBodies bodies;
-  held_boot_count_ = 0;
+  held_ids_.noup = held_ids_.flapping = held_ids_.isolated = held_ids_.unjudged = {};
   for (auto& [id, request] : boot_requests_) {
     const fb::Daemon& daemon = *find_daemon(id);
     if (request.entry.notice().has_cancel_boot()) {
@@ -296,9 +310,16 @@ CommandBodies LivenessTracker::list_boots(ServiceTime now) {
           json{{"type", "daemon.cancel_boot"}, {"id", id}, {"up_from_epoch", daemon.up_from_epoch()}}.dump());
       continue;
     }
-    if (is_flag_set("noup", daemon) || is_boot_delayed(daemon, now)) continue;
+    if (const bool has_flag = is_flag_set("noup", daemon); has_flag || is_boot_delayed(daemon, now)) {
+      (has_flag ? held_ids_.noup : held_ids_.flapping).push_back(id);
+      continue;
+    }
     if (to_view(daemon.instance_id()) == request.entry.instance_id() && may_be_isolated(daemon, request, now)) {
-      held_boot_count_ += reports_.is_isolated(id) ? 1 : 0;
+      if (reports_.is_isolated(id)) {
+        held_ids_.isolated.push_back(id);
+      } else if (now - request.first_time >= kRackReportDelay + kBlockedWarningDelay) {
+        held_ids_.unjudged.push_back(id);
+      }
       continue;
     }
     if (request.body.empty()) request.body = make_boot_command(request.entry);
@@ -352,40 +373,60 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
     warning.set_message(fmt::format("{} daemons {}", daemon_count, condition));
     warning.set_remedy(remedy);
   };
+  const auto name_daemons = [&](const auto& ids, const char* code, std::string_view condition, const char* remedy) {
+    const std::vector<DaemonId> id_list(ids.begin(), ids.end());
+    add_warning(ids.size(), code, fmt::format("{}: {}", condition, format_ids(id_list)), remedy);
+  };
   const auto max_silence_seconds = (kMaxGuardTimeouts * settings_.beacon_timeout).count();
-  add_warning(held_silent_count_, "daemons_silent",
-              fmt::format("fell silent together and no peer reports them; they stay up for {} s of silence",
-                          max_silence_seconds),
-              "check the network between the daemons and the relays, or run `clustermapctl daemon mark-down`");
-  add_warning(std::ranges::count_if(due_failures_,
-                                    [&](auto& item) { return now - item.second.start_time >= kBlockedWarningDelay; }),
-              "mark_down_blocked",
-              fmt::format("have failed but stay up, because of the flag nodown or because too few would be up; the "
-                          "latter holds for {} s of silence",
-                          max_silence_seconds),
-              "unset nodown, or run `clustermapctl daemon mark-down --force`");
+  name_daemons(held_ids_.silent, "daemons_silent",
+               fmt::format("fell silent together and no peer reports them, so they stay up for {} s of silence",
+                           max_silence_seconds),
+               "check the network between the daemons and the relays, or run `clustermapctl daemon mark-down`");
+  std::vector<DaemonId> failed_ids;
+  for (const auto& [id, failure] : due_failures_) {
+    if (now - failure.start_time >= kBlockedWarningDelay) failed_ids.push_back(id);
+  }
+  name_daemons(failed_ids, "mark_down_blocked",
+               fmt::format("have failed but stay up, because of the flag nodown or, for {} s of silence, because too "
+                           "few would be up",
+                           max_silence_seconds),
+               "unset nodown, or run `clustermapctl daemon mark-down --force`");
   add_warning(reports_.get_unconfirmed_count(), "mark_down_blocked",
               "are reported but stay up, because they send beacons and the reports have no proof",
               "check the data network, and run `clustermapctl daemon mark-down` for the side that has lost it");
-  add_warning(held_boot_count_, "daemons_isolated",
-              "are kept down because they still cannot reach the daemons that are up",
-              "repair their data network; they boot when they reach the witnesses and withdraw their reports");
+  name_daemons(held_ids_.isolated, "daemons_isolated",
+               "are kept down because they still cannot reach the daemons that are up",
+               "repair their data network; they boot when they reach the witnesses and withdraw their reports");
+  name_daemons(held_ids_.noup, "boots_delayed", "ask to boot, but the flag noup applies to them",
+               "see `clustermapctl flag list`, and unset it");
+  name_daemons(held_ids_.flapping, "boots_delayed",
+               fmt::format("have failed repeatedly, so each of their boots waits {} to {} s",
+                           settings_.flap_delay.count(), (kMaxFlapDelayFactor * settings_.flap_delay).count()),
+               "find the cause in their logs; `clustermapctl daemon show ID` has the reason and the reporters");
+  name_daemons(held_ids_.unjudged, "boots_delayed",
+               "were reported as failed, and have not yet shown that they reach the current witnesses",
+               "check that they receive epochs, and send heartbeats to list_witness_daemons()");
+  std::vector<DaemonId> restarting_ids;
+  for (const auto& [id, restarts] : restarts_) {
+    if (now < restarts.warning_end_time) restarting_ids.push_back(id);
+  }
+  name_daemons(restarting_ids, "daemons_restarting",
+               "restart repeatedly without a shutdown or a failure report, as in a crash loop",
+               "find the cause in their logs, and stop them meanwhile: each boot makes their PGs peer");
   add_warning(reports_.get_split_loser_count(), "network_split",
               "are down by a fixed rule, because the data network is split and the witnesses favor neither side",
               "repair the data network; `clustermapctl daemon list --down` shows the side that has lost");
-  const std::set<DaemonId>& proofless_ids = reports_.get_proofless_ids();
-  const ptrdiff_t named_count = std::min(std::ssize(proofless_ids), kMaxNamedDaemonCount);
-  add_warning(proofless_ids.size(), "reports_without_proof",
-              fmt::format("send failure reports without a proof, which count later or not at all: {}{}",
-                          fmt::join(proofless_ids.begin(), std::next(proofless_ids.begin(), named_count), ", "),
-                          named_count < std::ssize(proofless_ids) ? ", ..." : ""),
-              "make them send heartbeats to list_witness_daemons(), and pass each outcome to finish_heartbeat()");
-  add_warning(overdue_out_count_, "mark_out_blocked",
-              "are down but stay in, because of the flag noout, because their whole rack is down or because too few "
-              "would be in",
-              "restart them, or run `clustermapctl daemon mark-out`");
-  add_warning(failed_out_count_, "daemons_failed", "stayed down and were marked out automatically",
-              "see `clustermapctl daemon list --down --out`, and restart, replace or remove them");
+  name_daemons(reports_.get_proofless_ids(), "reports_without_proof",
+               "send failure reports without a proof, which count later or not at all",
+               "make them send heartbeats to list_witness_daemons(), and pass each outcome to finish_heartbeat()");
+  name_daemons(held_ids_.noin, "mark_in_blocked", "stay out, because the flag noin applied when they booted",
+               "run `clustermapctl daemon mark-in`, or `clustermapctl daemon mark-out` to keep them out");
+  name_daemons(held_ids_.overdue_out, "mark_out_blocked",
+               "are down but stay in, because of the flag noout, because their whole rack is down or because too few "
+               "would be in",
+               "restart them, or run `clustermapctl daemon mark-out`");
+  name_daemons(held_ids_.failed_out, "daemons_failed", "stayed down and were marked out automatically",
+               "see `clustermapctl daemon list --down --out`, and restart, replace or remove them");
   return warnings;
 }
 
@@ -429,13 +470,22 @@ bool LivenessTracker::is_flag_set(std::string_view flag, const fb::Daemon& daemo
 
 LivenessTracker::DaemonTimers& LivenessTracker::get_timers(const fb::Daemon& daemon, ServiceTime now) {
   DaemonTimers restarted{daemon.up_from_epoch(), daemon.up(), now, now, now};
+  restarted.down_since_ms = daemon.down_since_ms();
   DaemonTimers& timers = timers_.try_emplace(daemon.id(), restarted).first->second;
   const bool is_same_boot = timers.up_from_epoch == daemon.up_from_epoch();
   if (is_same_boot && timers.is_up == daemon.up()) return timers;
+  if (timers.is_up && daemon.up() && timers.down_since_ms == daemon.down_since_ms()) count_restart(daemon.id(), now);
   restarted.was_reported = is_same_boot && timers.was_reported;
   restarted.last_notice_time = restarted.last_boot_request_time = timers.last_boot_request_time;
   reports_.reset_daemon(daemon.id());
   return timers = restarted;
+}
+
+void LivenessTracker::count_restart(DaemonId id, ServiceTime now) {
+  Restarts& restarts = restarts_[id];
+  const ServiceTime uptime = now - std::exchange(restarts.last_time, now);
+  if (++restarts.count >= static_cast<int>(map::kFlapCountThreshold))
+    restarts.warning_end_time = now + std::max(kMinStableUptime, kStableUptimeFactor * uptime);
 }
 
 LivenessTracker::FailureEvidence& LivenessTracker::get_evidence(const fb::Daemon& daemon) {

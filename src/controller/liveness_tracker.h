@@ -75,6 +75,16 @@ class LivenessTracker {
     ServiceTime first_time;  // Of its uninterrupted repetitions to this leader.
     std::string body{};      // The command, once list_boots() has made it.
   };
+  // Boots that replaced a process which the map showed as up: it had ended before its peers could report it.
+  struct Restarts {
+    int count = 0;  // In quick succession.
+    ServiceTime last_time{};
+    ServiceTime warning_end_time{};
+  };
+  // The daemons that each guard holds back, as of the last scan_daemons() or list_boots().
+  struct HeldDaemons {
+    std::vector<DaemonId> silent, noup, flapping, isolated, unjudged, overdue_out, failed_out, noin;
+  };
   // Restarted whenever the daemon boots or goes down.
   struct DaemonTimers {
     EpochNumber up_from_epoch = 0;
@@ -92,6 +102,7 @@ class LivenessTracker {
     ServiceTime last_late_notice_time{};   // Its arrival.
     // The arrival of a late shutdown that no beacon has followed.
     std::optional<ServiceTime> late_shutdown_time{};
+    int64_t down_since_ms = 0;  // As in the daemon's record.
   };
 
   void add_failure_evidence(const fb::Daemon& sender, const pb::DaemonNoticeBatch::Entry& entry, ServiceTime now,
@@ -100,6 +111,7 @@ class LivenessTracker {
   const fb::Daemon* find_daemon(DaemonId id) const;
   bool is_flag_set(std::string_view flag, const fb::Daemon& daemon) const;
   DaemonTimers& get_timers(const fb::Daemon& daemon, ServiceTime now);
+  void count_restart(DaemonId id, ServiceTime now);
   ServiceTime get_last_notice_time(const fb::Daemon& daemon) const;
   FailureEvidence& get_evidence(const fb::Daemon& daemon);
   void check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now);
@@ -117,10 +129,8 @@ class LivenessTracker {
   ServiceTime listening_start_{};
   std::set<std::string, std::less<>> mostly_down_racks_;
   std::optional<ServiceTime> mass_silence_time_;
-  size_t held_silent_count_ = 0;
-  size_t held_boot_count_ = 0;
-  size_t overdue_out_count_ = 0;
-  size_t failed_out_count_ = 0;
+  HeldDaemons held_ids_;
+  std::map<DaemonId, Restarts> restarts_;
   std::map<DaemonId, DueFailure> due_failures_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/evidence.h"
 #include "base/features.h"
+#include "controller/rejected_commands.h"
 #include "map/acting_requests.h"
 #include "map/alive_epochs.h"
 
@@ -257,18 +258,25 @@ void PeeringTracker::handle_answers(const google::protobuf::RepeatedPtrField<pb:
     const std::string& code = result.error().code();
     if (!result.has_error() || code == ErrorCode::kNotFound || code == ErrorCode::kStaleEvidence) continue;
     resume_times_[kinds[index]] = now + kRejectionDelay;
-    if (kinds[index] == kGrowth) growth_error_ = result.error().message();
+    errors_[kinds[index]] = result.error().message();
   }
 }
 
 std::vector<pb::ReplicaStatus::Warning> PeeringTracker::list_warnings(ServiceTime now) const {
   // Covers the time until the daemons' next repetition is rejected.
-  if (growth_error_.empty() || now >= resume_times_[kGrowth] + 2 * kRejectionDelay) return {};
-  pb::ReplicaStatus::Warning warning;
+  const auto is_rejected = [&](Kind kind) {
+    return !errors_[kind].empty() && now < resume_times_[kind] + 2 * kRejectionDelay;
+  };
+  std::vector<pb::ReplicaStatus::Warning> warnings;
+  if (is_rejected(kConfirmation))
+    warnings.push_back(make_rejection_warning("daemon.confirm_alive", 1, errors_[kConfirmation]));
+  if (is_rejected(kRemoval)) warnings.push_back(make_rejection_warning("pg.set_acting", 1, errors_[kRemoval]));
+  if (!is_rejected(kGrowth)) return warnings;
+  pb::ReplicaStatus::Warning& warning = warnings.emplace_back();
   warning.set_code("acting_sets_rejected");
-  warning.set_message("temporary acting sets are rejected, so their PGs may be blocked: " + growth_error_);
+  warning.set_message("temporary acting sets are rejected, so their PGs may be blocked: " + errors_[kGrowth]);
   warning.set_remedy("check `clustermapctl budget show` and `clustermapctl fault list`");
-  return {warning};
+  return warnings;
 }
 
 }  // namespace clustermap::controller

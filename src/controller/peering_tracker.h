@@ -116,7 +116,7 @@ class PeeringTracker {
   // The records show the last batch from this epoch on.
   EpochNumber result_epoch_ = 0;
   std::array<ServiceTime, kKindCount> resume_times_{};
-  std::string growth_error_;
+  std::array<std::string, kKindCount> errors_;  // Of the latest rejections.
   bool is_cleanup_suspended_ = false;
   std::string next_cleanup_key_;
   ServiceTime next_cleanup_time_{};

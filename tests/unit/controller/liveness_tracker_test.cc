@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::MatchesRegex;
 using testing::SizeIs;
 
 constexpr EpochNumber kBootEpoch = 5;
@@ -122,6 +123,13 @@ class Liveness : public testing::Test {
     std::vector<std::string> codes;
     for (const auto& warning : tracker.list_warnings(now)) codes.push_back(warning.code());
     return codes;
+  }
+
+  std::vector<std::string> list_warning_texts() {
+    std::vector<std::string> texts;
+    for (const auto& warning : tracker.list_warnings(now))
+      texts.push_back(std::string(warning.code()) + " " + std::string(warning.message()));
+    return texts;
   }
 
   std::array<fb::DaemonT, 12> daemons;
@@ -533,6 +541,7 @@ TEST_F(Liveness, BootIsListedUnlessOutdatedOrNoupIsSet) {
   EXPECT_THAT(tracker.list_boots(now), ElementsAre(HasSubstr(R"("id":0)")));
   records.put_record(map::make_flag_key("noup", "cluster"), "");
   EXPECT_THAT(tracker.list_boots(now), IsEmpty());
+  EXPECT_THAT(list_warning_texts(), ElementsAre(MatchesRegex("boots_delayed .* noup .*: 0")));
 }
 
 TEST_F(Liveness, FlappingDelaysTheBoot) {
@@ -541,8 +550,47 @@ TEST_F(Liveness, FlappingDelaysTheBoot) {
   advance_time(19s);
   send_boot(0);
   EXPECT_THAT(tracker.list_boots(now), IsEmpty());
+  EXPECT_THAT(list_warning_texts(), ElementsAre(MatchesRegex("boots_delayed .* waits 10 to 320 s: 0")));
   advance_time(1s);
   EXPECT_THAT(tracker.list_boots(now), SizeIs(1));
+  EXPECT_THAT(list_warning_texts(), IsEmpty());
+}
+
+TEST_F(Liveness, ThirdRestartWithoutMarkDownIsNamedUntilTheDaemonIsStable) {
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    EXPECT_THAT(list_warning_texts(), IsEmpty());
+    ++daemons[1].down_since_ms;  // It shuts down and boots between two scans.
+    for (const DaemonId id : {0, 1}) {
+      ++daemons[id].up_from_epoch;
+      set_up_state(id, true);
+    }
+    advance_time(20s);
+  }
+  advance_time(39s);
+  EXPECT_THAT(list_warning_texts(), ElementsAre(MatchesRegex("daemons_restarting 1 daemons .*: 0")));
+  advance_time(1s);
+  EXPECT_THAT(list_warning_texts(), IsEmpty());
+}
+
+TEST_F(Liveness, RestartsThatAreFarApartAreNoCrashLoop) {
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    advance_time(602s);
+    ++daemons[0].up_from_epoch;
+    set_up_state(0, true);
+    advance_time(1s);
+    EXPECT_THAT(list_warning_texts(), IsEmpty());
+  }
+}
+
+TEST_F(Liveness, DaemonThatBootedUnderNoinIsNamedUntilItIsMarkedInOrOut) {
+  daemons[3].is_in = false;
+  for (const bool mark_in_on_boot : {true, false}) {
+    daemons[3].mark_in_on_boot = mark_in_on_boot;
+    set_up_state(3, true);
+    advance_time(1s);
+    EXPECT_THAT(list_warning_texts(),
+                testing::Conditional(mark_in_on_boot, ElementsAre(MatchesRegex("mark_in_blocked .*: 3")), IsEmpty()));
+  }
 }
 
 TEST_F(Liveness, MalformedRecordAffectsNoOtherDaemon) {
