@@ -36,6 +36,11 @@ Every up daemon must still confirm, whatever the pools. A complete restore relie
 It is no required feature, because that check is unavailable for 10 s after a site with members is lost. A daemon of 0.5 therefore
 does not tell a peer of it, which matters only if the declaration is false. A daemon that is up needs `force`.
 
+That gap cannot be closed. Such a daemon takes a peer for stopped only if the map changes its instance id or has a `lost_epoch` of at least its boot.
+After the first, the peer's disk no longer knows its latest boot, and stops answering for its last intervals. The second gives up its earlier
+boots. Both break the promise that a true confirmation loses no data, and the service cannot tell a true one from a false one. The process cannot
+distrust those answers either: it gets the same ones in a loss of quorum just after it has missed an epoch, when it must serve.
+
 **What remains.** A PG whose past acting sets are trimmed still fails the barriers of its own pool until the stop is confirmed.
 
 **Tests.** `test_store_barrier_scope.py`, the cases of `daemon.confirm_stopped` in `test_store_declared_stop.py`, and `grant_history_test.cc`.

@@ -29,10 +29,19 @@ lacks one. A model testing an earlier implementation paused a rack's relay, and 
 | --- | --- |
 | Wait until a silent relay's subscribers must have left it | A host that is cut off with its relay still writes, and this is the case that fences exist for |
 | Remember where each instance was last seen | A member misses what happens while it is down, so absence would again count as proof |
-| **Succeed only on positive evidence** | Chosen. Either the map has no writer without a location, or each agent there has reported an epoch with the fence, and the relay process on that path has listed its sessions |
+| Succeed if the map has no writer without a location, or else each agent there has reported the fence's epoch and its relay has listed its sessions | Built first. The second proof is empty for a host without an agent, and misses a direct session from an unknown address, and an instance that is paused and has no session |
+| Require a session elsewhere of each writer without a location | An unassigned client may have a second instance, and a relay lists only 1,000 sessions |
+| **Succeed only if the map locates every writer** | Chosen. Sessions only name the instances that contradict their assignment |
 
-The cost: one unassigned client with write access anywhere makes `--wait` exit with 10 for every dead host. The message
-names it, and assigning it a host ends that. With every writer assigned, the check needs no answer from the lost site.
+The cost: one unassigned client with write access anywhere makes `--wait` exit with 10, although the fence is in force. That was already
+so for every dead host. The message names the client, and assigning it a host ends that.
+
+A site's check asks where the writer's host is now. The site in its location proves nothing: the host may have joined the fenced site and
+then lost its agent.
+
+**A false host cannot be detected.** In run A, an instance is assigned to host X and has not started, and host Y is dead. In run B, Y is only cut off,
+and the instance starts there from the agent's cached map. The service gets the same commands and messages in both, and must let the evacuation of Y
+proceed in A. An agent could refuse an instance of another host, but one that connects directly, or has a cache, needs no agent.
 
 The check runs natively on the gateway's background thread, and scans all clients. An index of the unlocated writers would
 have cost a record for each client of 0.5.
@@ -40,8 +49,7 @@ have cost a record for each client of 0.5.
 ## The barrier's pools
 
 A barrier for a site cannot name 83,000 clients. The gateway counts the clients of each host and site by pool, from the first
-such barrier on, and adds their withdrawn grants. It does not keep the names of the clients that have left, so once one has
-left since the fence, all pools count.
+such barrier on, and adds their withdrawn grants.
 
 ## Budget
 
@@ -52,6 +60,21 @@ default therefore stays. The region with assignments exceeds it, and its benchma
 ## A departure before the fence
 
 A model testing fences reassigned a VM away from a host while the daemons of its PG were cut off, and then fenced the host. `--wait` succeeded,
-and the old instance still wrote: the barrier covered only the pools of the clients that were there at the fence. It now covers every pool
-once a client has left since the oldest epoch that an unconfirmed daemon may hold. In a busy site that is usual, so a site's barrier then waits for dead PGs
-of unrelated pools. Recording the pools of each departure would narrow it again.
+and the old instance still wrote: the barrier covered only the pools of the clients that were there at the fence.
+
+| Option | Result |
+| --- | --- |
+| All pools once any client has left | The first fix. In a busy site that is usual, so its barrier waited for dead PGs of unrelated pools |
+| For each scope and pool, the last departure | Misses a grant that was withdrawn before the client got its host, which a cut-off daemon still honors |
+| The names of the departed clients | Each check would decode 83,000 records after an evacuation |
+| **Both: the pools of each departure, and its name only to attribute the withdrawn grants** | Chosen. They share the table of the withdrawn grants, so a restarted gateway also reads them from the history |
+
+## An unassignment after the fence
+
+`client.unassign` deleted the locations, and so lifted the fence.
+
+| Option | Result |
+| --- | --- |
+| Reject it while a fence denies an instance | Refuses safe work, and misses the usual order: fence, assign a successor, unassign |
+| Turn the location into a blocklist entry | An evacuation would send 83,000 records to every host, and `unfence` would not remove them |
+| **Keep a location while a fence denies it** | Chosen. No reader changes. Fences need not be removed, so a client keeps at most 16 such locations |

@@ -904,12 +904,10 @@ type FenceCoverage struct {
 	Epoch int64  `json:"epoch"`
 	Hash  string `json:"hash"`
 	Stale bool   `json:"stale"`
-	// `scope_known`, `complete`, and no unfenced instance.
+	// `scope_known`, and nothing is unfenced or unlocated.
 	Covered bool `json:"covered"`
 	// A daemon, an agent or an assignment names it.
-	ScopeKnown bool `json:"scope_known"`
-	// No client is unlocated, or all sessions were listed.
-	Complete      bool  `json:"complete"`
+	ScopeKnown    bool  `json:"scope_known"`
 	FencedCount   int64 `json:"fenced_count"`
 	UnfencedCount int64 `json:"unfenced_count"`
 	// The first 100 that are there, and that the map still admits.
@@ -917,9 +915,6 @@ type FenceCoverage struct {
 	UnlocatedCount    int64              `json:"unlocated_count"`
 	// The first 100 that may write through an instance whose location the map lacks.
 	UnlocatedClients []string `json:"unlocated_clients"`
-	// The first 100 whose sessions are needed, and whose agents were not reached.
-	UnlistedHosts []string `json:"unlisted_hosts"`
-	SilentMembers []int64  `json:"silent_members"`
 }
 
 type FinalizeUpgradeBody struct {

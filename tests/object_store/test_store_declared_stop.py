@@ -8,6 +8,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
+from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise
 from object_store.store import SETTINGS, Store
 from object_store.fencing_support import (
@@ -119,6 +120,32 @@ def test_only_force_declares_an_isolated_majority_stopped_and_any_contact_stops_
             store.network.reset_rules()
             assert request_barrier(store, epoch, 50_000)["reached"]
             assert not try_fenced_write(primary)
+
+
+def test_one_peer_of_this_release_stops_a_confirmed_process_among_peers_written_for_0_5(create_cluster):
+    """Those answer it as they answer a process that is only marked down, which must serve."""
+    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+        store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
+        primary, *_ = daemons = get_acting_daemons(store)
+        old_ids = {daemon.id for daemon in store.daemons if daemon not in daemons}
+
+        def hide_confirmed_stop(request, response):
+            if request["type"] == "heartbeat" and request["receiver_id"] in old_ids and "result" in response:
+                response["result"]["is_sender_stopped"] = False
+
+        store.network.alter_response = hide_confirmed_stop
+        store.network.is_acknowledged_and_dropped = lambda request: request["type"] == "declare_stopped"
+        with cut_off_from_map(daemons):
+            epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")
+            mark_daemons(store, "daemon.mark_down", daemons)
+            write_until_acknowledged(primary, "fenced")
+            ids = " ".join(str(daemon.id) for daemon in daemons)
+            Clustermapctl(store.cluster).run_command(f"daemon confirm-stopped {ids} --yes")
+            assert request_barrier(store, epoch, 50_000)["reached"]
+            assert not any("lost_epoch" in item for item in store.get_json("/v1/daemons")["items"])
+
+            old_ids.pop()
+            wait_until(lambda: "declares this process stopped" in str(primary.write_object(NAME, "fenced")), "the stop")
 
 
 @pytest.mark.parametrize("command_type", ["daemon.mark_lost", "daemon.remove"])

@@ -629,14 +629,11 @@ class UnfencedInstance(TypedDict):
 class FenceCoverage(State):
     covered: bool
     scope_known: bool
-    complete: bool
     fenced_count: int
     unfenced_count: int
     unfenced_instances: list[UnfencedInstance]
     unlocated_count: int
     unlocated_clients: list[str]
-    unlisted_hosts: list[str]
-    silent_members: list[int]
 
 
 class SessionPage(Page[Session]):

@@ -54,15 +54,10 @@ def _describe_gaps(coverage: Any) -> str:
         names = ["{instance_id!r} of client {client!r} on {host}".format_map(instance) for instance in instances]
         sample = _format_sample(names, coverage["unfenced_count"])
         gaps.append(f"it misses instances that are not assigned there: {sample}")
-    if not coverage["complete"]:
-        sources = [f"host {host}" for host in coverage["unlisted_hosts"]]
-        sources += [f"member {member_id}" for member_id in coverage["silent_members"]]
+    if coverage["unlocated_count"]:
         clients = _format_sample(coverage["unlocated_clients"], coverage["unlocated_count"])
-        gaps.append(
-            f"the sessions of {output.format_names(sources) or 'its hosts'} cannot be listed, and these clients may "
-            f"write from there, because the map lacks their location: {clients}"
-        )
-    remedy = "; fence each with `clustermapctl client assign`" if coverage["scope_known"] else ""
+        gaps.append(f"these clients may write from there, because the map lacks their host or its site: {clients}")
+    remedy = "; locate or fence each with `clustermapctl client assign`" if coverage["scope_known"] else ""
     return "; and ".join(gaps) + remedy
 
 

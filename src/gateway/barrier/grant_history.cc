@@ -22,6 +22,11 @@ std::vector<PoolId> list_granted_pools(std::optional<std::string_view> value) {
   return ids;
 }
 
+// No pool has the id 0.
+std::pair<std::string, PoolId> make_departure_key(std::string_view scope, std::string_view client_key) {
+  return {map::join_parts({scope, "/", client_key}), 0};
+}
+
 }  // namespace
 
 struct GrantHistory::Scan {
@@ -31,7 +36,7 @@ struct GrantHistory::Scan {
 
 void GrantHistory::handle_snapshot(const EpochState& state) {
   records_ = state.records;
-  location_grants_ = LocationGrants(state.epoch);
+  location_grants_ = {};
   first_known_epoch_ = state.epoch;
   first_readable_epoch_ = 1;
   last_epochs_.clear();
@@ -43,21 +48,49 @@ void GrantHistory::handle_delta(const EpochState& state, const pb::EpochDelta& d
     if (!write.key().starts_with(map::kClientPrefix)) continue;
     const Value previous_value = records_.find_record(write.key());
     record_write(write, previous_value, state.epoch);
-    location_grants_.record_write(previous_value, get_written_value(write), state.epoch);
+    location_grants_.record_write(previous_value, get_written_value(write));
   }
   records_ = state.records;
   discard_oldest_grants();
 }
 
 void GrantHistory::record_write(const pb::Write& write, Value previous_value, EpochNumber epoch) {
+  const auto raise_last_epoch = [&](std::pair<std::string, PoolId> key) {
+    EpochNumber& last_epoch = last_epochs_[std::move(key)];
+    last_epoch = std::max<EpochNumber>(last_epoch, epoch - 1);
+  };
+  if (!previous_value) return;
   const std::vector<PoolId> previous_ids = list_granted_pools(previous_value);
-  if (previous_ids.empty()) return;
   const std::vector<PoolId> ids = list_granted_pools(get_written_value(write));
   for (const PoolId id : previous_ids) {
-    if (std::ranges::binary_search(ids, id)) continue;
-    EpochNumber& last_epoch = last_epochs_[{write.key(), id}];
-    last_epoch = std::max<EpochNumber>(last_epoch, epoch - 1);
+    if (!std::ranges::binary_search(ids, id)) raise_last_epoch({write.key(), id});
   }
+  const std::set<std::string> previous_scopes = LocationGrants::list_scopes(previous_value);
+  if (previous_scopes.empty()) return;
+  const std::set<std::string> scopes = LocationGrants::list_scopes(get_written_value(write));
+  for (const std::string& scope : previous_scopes) {
+    if (scopes.contains(scope)) continue;
+    raise_last_epoch(make_departure_key(scope, write.key()));
+    for (const PoolId id : previous_ids) raise_last_epoch({scope, id});
+  }
+}
+
+bool GrantHistory::add_past_pools(const std::string& subject, EpochNumber first_epoch, std::set<PoolId>& ids) const {
+  const auto begin = last_epochs_.lower_bound({subject, 0});
+  auto entry = begin;
+  for (; entry != last_epochs_.end() && entry->first.first == subject; ++entry) {
+    if (entry->second >= first_epoch) ids.insert(entry->first.second);
+  }
+  return entry != begin;
+}
+
+bool GrantHistory::has_been_in_scope(const std::string& client_key, std::span<const std::string> scopes,
+                                     EpochNumber first_epoch) const {
+  const std::set<std::string> current_scopes = LocationGrants::list_scopes(records_.find_record(client_key));
+  return std::ranges::any_of(scopes, [&](const std::string& scope) {
+    const auto departure = last_epochs_.find(make_departure_key(scope, client_key));
+    return current_scopes.contains(scope) || (departure != last_epochs_.end() && departure->second >= first_epoch);
+  });
 }
 
 void GrantHistory::discard_oldest_grants() {
@@ -79,32 +112,29 @@ std::optional<std::set<PoolId>> GrantHistory::find_granted_pools(std::span<const
   for (const std::string& name : client_names) {
     const std::string key = map::make_client_key(name);
     const Value value = records_.find_record(key);
-    bool is_known_client = value.has_value();
     for (const PoolId id : list_granted_pools(value)) ids.insert(id);
-    for (auto entry = last_epochs_.lower_bound({key, 0}); entry != last_epochs_.end() && entry->first.first == key;
-         ++entry) {
-      if (entry->second >= first_epoch) ids.insert(entry->first.second);
-      is_known_client = true;
-    }
-    if (!is_known_client) return std::nullopt;
+    if (!add_past_pools(key, first_epoch, ids) && !value) return std::nullopt;
   }
   return ids.contains(kAnyPool) ? std::nullopt : std::optional(std::move(ids));
 }
 
 std::optional<std::set<PoolId>> GrantHistory::find_location_pools(std::span<const std::string> scopes,
-                                                                  EpochNumber fence_epoch, EpochNumber first_epoch) {
+                                                                  EpochNumber first_epoch) {
   if (first_epoch < first_known_epoch_) return std::nullopt;
-  // A daemon that holds `first_epoch` still admits an instance that has left since, even if it left before the fence.
-  const EpochNumber departure_epoch = std::min<EpochNumber>(fence_epoch, first_epoch + 1);
-  std::optional<std::set<PoolId>> ids = location_grants_.find_pools(records_, scopes, departure_epoch);
-  if (!ids) return std::nullopt;
-  for (const auto& [grant, last_epoch] : last_epochs_) {
-    if (last_epoch < first_epoch || ids->contains(grant.second)) continue;
-    const std::set<std::string> client_scopes = LocationGrants::list_scopes(records_.find_record(grant.first));
-    if (std::ranges::any_of(scopes, [&](const std::string& scope) { return client_scopes.contains(scope); }))
-      ids->insert(grant.second);
+  std::set<PoolId> ids;
+  for (const std::string& scope : scopes) {
+    const std::set<PoolId> current_ids = location_grants_.list_pools(records_, scope);
+    ids.insert(current_ids.begin(), current_ids.end());
+    if (!add_past_pools(scope, first_epoch, ids) && current_ids.empty()) return std::nullopt;
   }
-  return ids->contains(kAnyPool) ? std::nullopt : ids;
+  // A daemon may also hold a grant that was withdrawn before the client got its location.
+  for (auto entry = last_epochs_.lower_bound({std::string(map::kClientPrefix), 0});
+       entry != last_epochs_.end() && entry->first.first.starts_with(map::kClientPrefix); ++entry) {
+    const auto& [client_key, id] = entry->first;
+    if (entry->second >= first_epoch && !ids.contains(id) && has_been_in_scope(client_key, scopes, first_epoch))
+      ids.insert(id);
+  }
+  return ids.contains(kAnyPool) ? std::nullopt : std::optional(std::move(ids));
 }
 
 void GrantHistory::extend_to_epoch(EpochNumber first_epoch) {

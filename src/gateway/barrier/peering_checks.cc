@@ -48,7 +48,7 @@ void PeeringChecks::update_check(Check& check, const Barrier& barrier, const Bar
   if (!query) query = std::make_shared<Query>(Query{barrier.get_epoch()});
   if (query->is_sent) return;
   check.query = query;
-  check.pool_ids = scope.find_pools(grants_, barrier.get_epoch(), unconfirmed.min_serving_epoch);
+  check.pool_ids = scope.find_pools(grants_, unconfirmed.min_serving_epoch);
   if (!check.pool_ids) {
     query->pool_ids.reset();
     if (check.result && scope.has_clients()) grants_.extend_to_epoch(unconfirmed.min_serving_epoch);

@@ -96,7 +96,8 @@ bool FenceCoverage::check_instance(const fb::Client& client, std::string_view in
       unfenced_instances_.insert({client.name()->str(), std::string(instance_id), std::string(host)});
     return true;
   }
-  return location->site() != nullptr || hosts_in_other_sites_.contains(host) || !is_admitted(client, instance_id);
+  // The site in the location proves nothing, because the host may have moved here before it lost its rack.
+  return hosts_in_other_sites_.contains(host) || !is_admitted(client, instance_id);
 }
 
 bool FenceCoverage::is_admitted(const fb::Client& client, std::string_view instance_id) const {

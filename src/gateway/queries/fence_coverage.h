@@ -12,9 +12,8 @@ namespace clustermap::gateway {
 
 // Judges whether the fence of a host or a site denies every instance that ran there. Does no I/O.
 //
-// A fence denies only the instances that were assigned there, so a writer without a location may run there unfenced.
-// Either of two proofs excludes that: the map has no such writer, or every agent of the scope has been reached and its
-// sessions have been listed. The silence of an agent or a relay proves nothing.
+// A fence denies only the instances that were assigned there, so only a map that locates every writer proves that. No
+// list of sessions does, because an instance may write without one. Sessions name the instances that a fence misses.
 class FenceCoverage {
  public:
   struct Instance {
@@ -41,7 +40,7 @@ class FenceCoverage {
   bool is_scope_known() const { return is_scope_known_; }
   // They are admitted, although they are connected from the scope, or assigned to one of its hosts under another site.
   const std::set<Instance>& get_unfenced_instances() const { return unfenced_instances_; }
-  // The clients that may write through an instance whose host, or for a site its site, the map does not know.
+  // The clients that may write through an instance without a host or, for a site, on a host that is in no site now.
   size_t get_unlocated_count() const { return unlocated_count_; }
   // The first kMaxListedCount of them.
   const std::vector<std::string>& get_unlocated_clients() const { return unlocated_clients_; }

@@ -12,12 +12,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// An agent reports its epoch, and leaves a silent relay, well within this time.
-constexpr auto kAgentTimeout = 2s;
-constexpr auto kSessionTimeout = 1s;
+// The agents of a lost host or site use all of this time.
+constexpr auto kAgentTimeout = 500ms;
+// Only a relay process that hangs on a reachable member uses all of this time.
+constexpr auto kSessionTimeout = 3s;
 
-// First finds the relay process that feeds each agent of the scope, and then asks for the sessions. An agent's answer
-// shows that its attachments have arrived there, because it has reported an epoch with the fence on the same path.
+// First asks for the address of each agent of the scope, and then for the sessions. The attachments of an agent have
+// arrived once it has reported an epoch with the fence on the same path.
 class CoverageCollector final : public RelayQueries::Collector {
  public:
   CoverageCollector(const SubscriberServices& services, ExchangePtr exchange, Json state_fields, FenceCoverage coverage)
@@ -30,23 +31,18 @@ class CoverageCollector final : public RelayQueries::Collector {
     for (const pb::AgentStatuses::Agent& agent : answer.agent_statuses().agents()) {
       if (session_start_time_ || !coverage_.get_agent_hosts().contains(agent.host())) continue;
       coverage_.add_address(agent.host(), agent.address());
-      if (agent.state() != "silent" && agent.epoch() >= state_fields_["epoch"])
-        feeding_processes_[agent.host()] = process_id;
+      if (agent.epoch() >= state_fields_["epoch"]) reached_hosts_.insert(agent.host());
     }
     if (answer.has_agent_statuses() || !answered_processes_.insert(process_id).second) return false;
     counter_.add_answer(process_id.first, answer);
-    is_truncated_ |= answer.truncated();
     for (const pb::RelayAnswer::Session& session : answer.sessions()) coverage_.add_session(session);
     return false;
   }
 
   bool check_completion(net::Clock::duration elapsed_time) override {
     if (!session_start_time_) {
-      const bool needs_agents = coverage_.get_unlocated_count() > 0;
-      if (needs_agents && feeding_processes_.size() < coverage_.get_agent_hosts().size() &&
-          elapsed_time < kAgentTimeout)
-        return false;
-      session_start_time_ = elapsed_time;
+      if (reached_hosts_ == coverage_.get_agent_hosts() || elapsed_time >= kAgentTimeout)
+        session_start_time_ = elapsed_time;
       return false;
     }
     const bool has_all_answers = std::ranges::includes(answered_processes_, services_.relays.get_processes()) &&
@@ -68,46 +64,19 @@ class CoverageCollector final : public RelayQueries::Collector {
   }
 
  private:
-  // The hosts whose sessions may be missing from the answers.
-  std::set<std::string> list_unlisted_hosts() const {
-    std::set<std::string> hosts;
-    for (const std::string& host : coverage_.get_agent_hosts()) {
-      const auto entry = feeding_processes_.find(host);
-      if (entry == feeding_processes_.end() || !answered_processes_.contains(entry->second)) hosts.insert(host);
-    }
-    return hosts;
-  }
-
-  // Those that may hide a direct session.
-  std::set<MemberId> list_silent_members() const {
-    if (coverage_.get_origins().addresses().empty()) return {};
-    std::set<MemberId> member_ids = services_.relays.list_feeding_members();
-    std::erase_if(member_ids, [this](MemberId id) { return counter_.has_all_answers(id); });
-    return member_ids;
-  }
-
   Json describe_coverage() const {
-    const bool needs_sessions = coverage_.get_unlocated_count() > 0;
-    const std::set<std::string> unlisted_hosts = needs_sessions ? list_unlisted_hosts() : std::set<std::string>();
-    const std::set<MemberId> silent_member_ids = needs_sessions ? list_silent_members() : std::set<MemberId>();
-    const bool is_complete = !needs_sessions || (unlisted_hosts.empty() && silent_member_ids.empty() && !is_truncated_);
     const auto& instances = coverage_.get_unfenced_instances();
     Json body = state_fields_;
-    body.update({{"covered", coverage_.is_scope_known() && is_complete && instances.empty()},
+    body.update({{"covered", coverage_.is_scope_known() && coverage_.get_unlocated_count() == 0 && instances.empty()},
                  {"scope_known", coverage_.is_scope_known()},
-                 {"complete", is_complete},
                  {"fenced_count", coverage_.get_fenced_count()},
                  {"unfenced_count", instances.size()},
                  {"unfenced_instances", Json::array()},
                  {"unlocated_count", coverage_.get_unlocated_count()},
-                 {"unlocated_clients", coverage_.get_unlocated_clients()},
-                 {"unlisted_hosts", Json::array()},
-                 {"silent_members", silent_member_ids}});
+                 {"unlocated_clients", coverage_.get_unlocated_clients()}});
     for (const auto& [client, instance_id, host] : std::views::take(instances, FenceCoverage::kMaxListedCount)) {
       body["unfenced_instances"].push_back({{"client", client}, {"instance_id", instance_id}, {"host", host}});
     }
-    for (const std::string& host : std::views::take(unlisted_hosts, FenceCoverage::kMaxListedCount))
-      body["unlisted_hosts"].push_back(host);
     return body;
   }
 
@@ -115,11 +84,10 @@ class CoverageCollector final : public RelayQueries::Collector {
   ExchangePtr exchange_;
   Json state_fields_;
   FenceCoverage coverage_;
-  std::map<std::string, RelayQueries::ProcessId> feeding_processes_;  // By host.
+  std::set<std::string> reached_hosts_;
   std::optional<net::Clock::duration> session_start_time_;
   std::set<RelayQueries::ProcessId> answered_processes_;
   RelayProcessCounter counter_;
-  bool is_truncated_ = false;
 };
 
 }  // namespace

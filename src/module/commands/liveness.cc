@@ -185,7 +185,8 @@ constexpr CommandType kLivenessTypes[] = {
      .role = Role::kOperator,
      .summary = "Declare that the process of a daemon's boot is powered off, so that barriers stop waiting for it",
      .details = "Its data is not lost, so PGs still wait for it. A daemon that is up needs `force`, and is marked down",
-     .consequence = "lets a fenced instance write if that process still runs, cut off with most other daemons",
+     .consequence = "lets a fenced instance write if that process still runs, and most other daemons are cut off with "
+                    "it or were written for 0.5",
      .fields = kBootIdentityFields,
      .example = R"({"id": 7, "up_from_epoch": 120})",
      .apply_command = update_daemon<confirm_daemon_stopped>,

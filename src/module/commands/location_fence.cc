@@ -2,11 +2,17 @@
 
 #include <algorithm>
 
+#include "map/access.h"
 #include "map/racks.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
 namespace {
+
+// Bounds the client's record. A client reaches it after that many evacuations, if their fences are never removed.
+constexpr ptrdiff_t kMaxDroppedLocationCount = 16;
+
+bool contains_id(const std::vector<std::string>& ids, const std::string& id) { return std::ranges::count(ids, id) > 0; }
 
 // As map::find_host_site(), without a scan.
 std::string_view find_indexed_host_site(const RecordReader& records, std::string_view host) {
@@ -22,6 +28,22 @@ Status check_not_just_fenced(const Transaction& transaction, std::string_view ki
   if (fence == nullptr || fence->max_assignment_version() < transaction.get_header().command_index) return {};
   return make_error(kFailedPrecondition, "host", "this batch fences ", kind, " ", name,
                     "; assign new instances there in a later request");
+}
+
+// A fence finds an instance only by its location, so the location outlives the assignment while a fence denies it.
+void erase_obsolete_locations(const Transaction& transaction, fb::ClientT& client,
+                              const std::vector<std::string>& previous_ids) {
+  if (client.locations.empty()) return;
+  const auto* stored = map::find_decoded<fb::Client>(transaction, map::make_client_key(client.name));
+  const auto is_dropped = [&](const auto& location) {
+    return !contains_id(client.instance_ids, location->instance_id);
+  };
+  std::erase_if(client.locations, [&](const auto& location) {
+    return (is_dropped(location) || !contains_id(previous_ids, location->instance_id)) &&
+           map::find_location_fence(transaction, *stored, location->instance_id).empty();
+  });
+  while (std::ranges::count_if(client.locations, is_dropped) > kMaxDroppedLocationCount)
+    client.locations.erase(std::ranges::find_if(client.locations, is_dropped));
 }
 
 std::string get_fence_scope(const Command& command) {
@@ -85,14 +107,12 @@ constexpr CommandType kLocationFenceTypes[] = {
 
 Status update_locations(const Transaction& transaction, fb::ClientT& client,
                         const std::vector<std::string>& previous_ids, std::string_view host) {
-  const auto contains = [](const auto& ids, const std::string& id) { return std::ranges::count(ids, id) > 0; };
-  std::erase_if(client.locations,
-                [&](const auto& location) { return !contains(client.instance_ids, location->instance_id); });
+  erase_obsolete_locations(transaction, client, previous_ids);
   if (host.empty()) return {};
   const std::string_view site = find_indexed_host_site(transaction, host);
   // During a live migration, the source may have no host, and is not on that of the target.
   const bool has_new_instance =
-      std::ranges::any_of(client.instance_ids, [&](const std::string& id) { return !contains(previous_ids, id); });
+      std::ranges::any_of(client.instance_ids, [&](const std::string& id) { return !contains_id(previous_ids, id); });
   for (const std::string& id : client.instance_ids) {
     const auto existing = std::ranges::find(client.locations, id, &fb::InstanceLocationT::instance_id);
     if (existing != client.locations.end()) {
@@ -100,7 +120,7 @@ Status update_locations(const Transaction& transaction, fb::ClientT& client,
       if ((*existing)->host == host && (*existing)->site.empty()) (*existing)->site = site;
       continue;
     }
-    if (has_new_instance && contains(previous_ids, id)) continue;
+    if (has_new_instance && contains_id(previous_ids, id)) continue;
     RETURN_IF_ERROR(check_not_just_fenced(transaction, "host", host));
     RETURN_IF_ERROR(check_not_just_fenced(transaction, "site", site));
     fb::InstanceLocationT& location = *client.locations.emplace_back(std::make_unique<fb::InstanceLocationT>());

@@ -11,11 +11,12 @@ std::string make_client_host_index_prefix(std::string_view host) {
   return concatenate_text(kAddedIndexPrefix, "host-client/", host, "/");
 }
 
-// Returns each host once. `client` may be null.
+// Returns each host of an assigned instance once. `client` may be null.
 std::vector<std::string_view> list_hosts(const fb::Client* client) {
   std::vector<std::string_view> hosts;
-  if (client == nullptr || client->locations() == nullptr) return hosts;
+  if (client == nullptr || !client->is_assigned() || client->locations() == nullptr) return hosts;
   for (const fb::InstanceLocation* location : *client->locations()) {
+    if (!map::admits_instance(*client, to_view(location->instance_id()))) continue;
     if (std::ranges::count(hosts, to_view(location->host())) == 0) hosts.push_back(to_view(location->host()));
   }
   return hosts;
@@ -27,9 +28,7 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
           key.substr(map::kClientPrefix.size()) == to_view(client.name()));
   REQUIRE(client.public_keys()->size() > 0 && client.public_keys()->size() % map::kPublicKeySize == 0);
   for (size_t index = 0; index < flatbuffers::VectorLength(client.locations()); ++index) {
-    const fb::InstanceLocation& location = *client.locations()->Get(index);
-    REQUIRE(client.is_assigned() && map::admits_instance(client, to_view(location.instance_id())));
-    REQUIRE(map::is_valid_name(to_view(location.host())));
+    REQUIRE(map::is_valid_name(to_view(client.locations()->Get(index)->host())));
   }
   if (client.grants() == nullptr) return {};
   PoolId previous_pool_id = 0;

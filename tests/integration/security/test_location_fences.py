@@ -95,12 +95,39 @@ def test_wait_names_the_connected_instances_that_the_fence_misses(ctl, host, sco
     ctl.run_command(f"{scope} --wait")
 
 
-def test_writer_without_a_host_that_is_connected_elsewhere_is_no_obstacle(cluster, ctl, host):
-    start_writer(host, "fenced", assigned_host="host1")
-    with Host(cluster, "host2") as other_host:
-        start_writer(other_host, "unassigned").wait_until_attached()
-        coverage = ctl.get_json("host fence host1 --wait --wait-timeout 60s")["coverage"]["host:host1"]
-    assert coverage["covered"] and coverage["unlocated_clients"] == ["unassigned"]
+def test_fence_outlasts_the_assignment(ctl, host):
+    host.grant_client("vm", pools={"volumes": "rw"})
+    # The read waits for the seal, so the assignment has an epoch of its own.
+    ctl.get_json("client show vm")
+    log_index = ctl.get_json("client assign vm first --host host1")["log_index"]
+    ctl.run_command("host fence host1 --wait")
+    assert "locations" in ctl.run_command(f"undo {log_index} --yes", exit_code=2).stderr
+    epoch = ctl.get_json("client unassign vm --yes")["epoch"]
+    host.start_reader(client_name="vm", instance_id="second").wait_for_epoch(epoch)
+    host.start_reader(client_name="vm", instance_id="first").wait_for_status(is_denied=True)
+
+
+def test_wait_succeeds_only_once_every_writer_has_a_host(cluster, ctl, host):
+    """No session shows that the writer is absent from the fenced host: another instance may be there without one."""
+    for name in ("host1", "agentless"):
+        host.grant_client(f"on-{name}", pools={"volumes": "rw"})
+        ctl.run_command(f"client assign on-{name} first --host {name}")
+    start_writer(host, "unassigned", socket_path=cluster.directory / "absent.sock")
+    for scope in ("host fence host1", "host fence agentless", "site fence east"):
+        assert "unassigned" in ctl.run_command(f"{scope} --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+    ctl.run_command("client assign unassigned first --host host1")
+    for scope in ("host fence host1", "host fence agentless", "site fence east"):
+        ctl.run_command(f"{scope} --wait")
+
+
+def test_wait_names_a_writer_whose_host_has_joined_the_site_and_lost_its_agent(cluster, ctl, host):
+    with Host(cluster, "host2") as late_host:
+        start_writer(late_host, "late", assigned_host="host2")
+        move_to_site(late_host, "rack2", "east")
+        ctl.run_command("agent remove host2 --yes")
+        assert "late" in ctl.run_command("site fence east --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+    ctl.run_command("host fence host2 --wait")
+    ctl.run_command("site fence east --wait")
 
 
 def test_silent_agent_confirms_nothing_while_a_writer_has_no_host(ctl, host):
@@ -111,6 +138,7 @@ def test_silent_agent_confirms_nothing_while_a_writer_has_no_host(ctl, host):
     message = ctl.run_command("host fence host1 --wait --wait-timeout 1s", exit_code=EXIT_UNKNOWN_TARGET).stderr
     assert "host1" in message and "unassigned" in message and "reader" not in message
 
+    # The fence trusts an assignment, and needs no answer from the silent host.
     ctl.run_command("client assign unassigned first --host storage")
     ctl.run_command("host fence host1 --wait")
 

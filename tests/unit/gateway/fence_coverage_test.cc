@@ -123,5 +123,13 @@ TEST_F(FenceCoverageTest, SiteAlsoNeedsTheSiteOfEachWriter) {
   EXPECT_FALSE(host.is_scope_known());
 }
 
+TEST_F(FenceCoverageTest, WriterOnAHostThatHasLostItsSiteIsUnlocated) {
+  records.delete_record(map::make_location_fence_key("host:e1"));
+  add_client("joined", "e1");
+  add_client("moved", "e1", "west");
+  records.delete_record(map::make_agent_key("e1"));
+  EXPECT_THAT(FenceCoverage(records, "site:east").get_unlocated_clients(), ElementsAre("joined", "moved"));
+}
+
 }  // namespace
 }  // namespace clustermap::gateway

@@ -31,6 +31,8 @@ class GrantHistoryTest : public testing::Test {
   void grant_pools(const std::string& name, const std::set<PoolId>& pool_ids, const std::string& host = "") {
     fb::ClientT client;
     if (!host.empty()) {
+      client.is_assigned = true;
+      client.instance_ids = {"a"};
       fb::InstanceLocationT& location = *client.locations.emplace_back(std::make_unique<fb::InstanceLocationT>());
       location.instance_id = "a";
       location.host = host;
@@ -67,6 +69,10 @@ class GrantHistoryTest : public testing::Test {
     return history.find_granted_pools({&name, 1}, first_epoch);
   }
 
+  std::optional<std::set<PoolId>> find_location_pools(const std::string& scope, EpochNumber first_epoch) {
+    return history.find_location_pools({&scope, 1}, first_epoch);
+  }
+
   GrantHistory make_history(size_t max_grant_count) {
     return GrantHistory([this](const auto& request, const auto& on_reply) { answer_request(request, on_reply); },
                         max_grant_count);
@@ -79,15 +85,12 @@ class GrantHistoryTest : public testing::Test {
   GrantHistory history = make_history(1000);
 };
 
-TEST_F(GrantHistoryTest, LocationHasTheCurrentAndWithdrawnPoolsOfItsClientsUntilOneLeaves) {
+TEST_F(GrantHistoryTest, LocationHasTheCurrentAndWithdrawnPoolsOfItsClients) {
   grant_pools("vm", {1});
   grant_pools("vm", {2}, "h1");
   grant_pools("neighbor", {3}, "h2");
   grant_pools("neighbor", {4}, "h2");
   const EpochNumber fence_epoch = state.epoch;
-  const auto find_location_pools = [&](const std::string& scope, EpochNumber first_epoch) {
-    return history.find_location_pools({&scope, 1}, fence_epoch, first_epoch);
-  };
   EXPECT_THAT(find_location_pools("host:h1", 1), Optional(ElementsAre(1, 2)));
   EXPECT_THAT(find_location_pools("host:h1", 2), Optional(ElementsAre(2)));
   EXPECT_THAT(find_location_pools("site:east", 3), Optional(ElementsAre(2, 3, 4)));
@@ -96,21 +99,61 @@ TEST_F(GrantHistoryTest, LocationHasTheCurrentAndWithdrawnPoolsOfItsClientsUntil
   grant_pools("added", {5}, "h1");
   EXPECT_THAT(find_location_pools("host:h1", 2), Optional(ElementsAre(2, 5)));
   grant_pools("vm", {2}, "h2");
-  EXPECT_EQ(find_location_pools("host:h1", 2), std::nullopt);
+  EXPECT_THAT(find_location_pools("host:h1", 2), Optional(ElementsAre(2, 5)));
   EXPECT_THAT(find_location_pools("site:east", fence_epoch), Optional(ElementsAre(2, 4, 5)));
   history.handle_snapshot(state);
-  EXPECT_EQ(find_location_pools("site:east", state.epoch), std::nullopt);
+  EXPECT_EQ(find_location_pools("site:east", fence_epoch), std::nullopt);
 }
 
-TEST_F(GrantHistoryTest, LocationHasNoKnownPoolsWhileADaemonMayMissADepartureBeforeTheFence) {
-  grant_pools("vm", {1}, "h1");
-  grant_pools("neighbor", {2}, "h1");
-  grant_pools("vm", {1}, "h2");
+TEST_F(GrantHistoryTest, LocationHasThePoolsOfAClientThatLeftWhileADaemonMayMissItsDeparture) {
+  grant_pools("vm", {1});
+  grant_pools("vm", {2}, "h1");
+  grant_pools("neighbor", {3}, "h1");
+  grant_pools("vm", {2}, "h2");
   const EpochNumber departure_epoch = state.epoch;
-  grant_pools("other", {3});
-  const std::string scope = "host:h1";
-  EXPECT_EQ(history.find_location_pools({&scope, 1}, state.epoch, departure_epoch - 1), std::nullopt);
-  EXPECT_THAT(history.find_location_pools({&scope, 1}, state.epoch, departure_epoch), Optional(ElementsAre(2)));
+  grant_pools("other", {4}, "h2");
+  write_client("other", std::nullopt);
+  write_client("neighbor", std::nullopt);
+  for (const bool reads_history : {false, true}) {
+    if (reads_history) {
+      history.handle_snapshot(state);
+      history.extend_to_epoch(1);
+    }
+    EXPECT_THAT(find_location_pools("host:h1", 1), Optional(ElementsAre(1, 2, 3)));
+    EXPECT_THAT(find_location_pools("host:h1", departure_epoch - 1), Optional(ElementsAre(2, 3)));
+    EXPECT_THAT(find_location_pools("host:h1", departure_epoch), Optional(ElementsAre(3)));
+  }
+}
+
+TEST_F(GrantHistoryTest, LocationIncludesEveryPastPoolOfEachClientThatWasThere) {
+  for (const size_t max_grant_count : {16, 1000}) {
+    history = make_history(max_grant_count);
+    history.handle_snapshot(state);
+    std::mt19937 random(max_grant_count);
+    int known_count = 0;
+    for (int step = 0; step < 500; ++step) {
+      const std::string name = "vm" + std::to_string(random() % 8);
+      if (random() % 4 == 0) write_client(name, std::nullopt);
+      const PoolId pool_id(1 + random() % 20);
+      grant_pools(name, {pool_id}, std::array{"", "h1", "h2"}[random() % 3]);
+      if (random() % 30 == 0) history.handle_snapshot(state);
+      const uint64_t first_epoch = state.epoch - random() % std::min<uint64_t>(state.epoch, 40);
+      history.extend_to_epoch(first_epoch);
+      const auto ids = find_location_pools("host:h1", first_epoch);
+      known_count += ids.has_value();
+      for (int index = 0; ids && index < 8; ++index) {
+        std::set<PoolId> past_ids;
+        for (uint64_t epoch = first_epoch; epoch <= state.epoch; ++epoch) {
+          const auto value = past_records[epoch].find_record(map::make_client_key("vm" + std::to_string(index)));
+          if (!value) continue;
+          past_ids.insert(map::decode_record<fb::Client>(*value)->grants()->Get(0)->pool_id());
+          if (LocationGrants::list_scopes(value).contains("host:h1"))
+            ASSERT_THAT(past_ids, testing::IsSubsetOf(*ids)) << "step " << step;
+        }
+      }
+    }
+    EXPECT_GE(known_count, max_grant_count == 1000 ? 450 : 1);
+  }
 }
 
 TEST_F(GrantHistoryTest, IncludesTheGrantsOfAnEarlierClientWithTheSameName) {

@@ -78,6 +78,41 @@ TEST_F(LocationFenceTest, NoOtherCommandLiftsIt) {
   }
 }
 
+TEST_F(LocationFenceTest, OutlastsTheAssignmentUntilItIsRemoved) {
+  const json unassignment{{"type", "client.unassign"}, {"name", "vm-0"}};
+  for (const auto& [kind, name] : {std::pair{"host", "host-0"}, {"site", "east"}}) {
+    assign_client("a", "host-0");
+    map.apply_valid_command(make_fence(kind, name));
+    for (const auto& [command, expected_ids] : {std::pair{unassignment, "bc"},
+                                                {make_assignment("b", "host-2"), "b"},
+                                                {make_assignment("ab", "host-2"), "b"},
+                                                {make_assignment("c", "host-2"), "c"},
+                                                {unassignment, "bc"}}) {
+      map.apply_valid_command(command);
+      EXPECT_EQ(list_admitted_instances(), expected_ids) << command;
+    }
+    EXPECT_EQ(count_clients_on("host-0"), 0);
+    map.apply_valid_command(make_fence(kind, name, "unfence"));
+    EXPECT_EQ(list_admitted_instances(), "abc");
+    assign_client("a", "host-3");
+    EXPECT_EQ(get_item("/v1/clients/vm-0").at("locations").size(), 1);
+    EXPECT_EQ(count_clients_on("host-3"), 1);
+    assign_client("");
+  }
+}
+
+TEST_F(LocationFenceTest, ClientKeepsTheLastSixteenFencedLocations) {
+  for (const char* ids : {"ABCDEFGH", "IJKLMNOP", "QRSTUVWX", "abcdefgh"}) {
+    assign_client(ids, "host-0");
+    map.apply_valid_command(make_fence("site", "east"));
+  }
+  map.apply_valid_command({{"type", "client.unassign"}, {"name", "vm-0"}});
+  const json locations = get_item("/v1/clients/vm-0").at("locations");
+  EXPECT_EQ(locations.size(), 16);
+  EXPECT_EQ(locations.at(0).at("instance_id"), "Q");
+  EXPECT_EQ(list_admitted_instances(), "");
+}
+
 TEST_F(LocationFenceTest, SourceOfAMigrationDoesNotGetTheHostOfTheTarget) {
   assign_client("a");
   EXPECT_FALSE(is_feature_required(map.records, Feature::kLocationFences));
