@@ -77,6 +77,12 @@ def test_dead_pg_blocks_only_the_fences_of_hosts_and_sites_whose_clients_use_it(
     for scope in ("host=compute", "site=east&host=compute", "site=typo"):
         assert wait_for_decided_barrier(store, epoch, scope) == PENDING_PGS, scope
 
+    # The dead daemons have missed these departures, so each scope keeps the pools of its former client, and no others.
+    for name in ("neighbor", "vm"):
+        epoch = store.apply_command("client.assign", name=name, instance_ids=["successor"], host="elsewhere")
+    cli.run_command(f"barrier {epoch} --site east --wait-timeout 60s")
+    assert wait_for_decided_barrier(store, epoch, "host=compute") == PENDING_PGS
+
 
 def test_barrier_with_a_mistyped_name_is_not_reached(store):
     kill_acting_set(store)
