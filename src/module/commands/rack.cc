@@ -51,7 +51,12 @@ Status move_rack(Transaction& transaction, const Command& command) {
     daemon.site = site;
     return store_daemon(transaction, daemon);
   };
-  RETURN_IF_ERROR(visit_decoded<fb::Daemon>(transaction, make_rack_index_prefix(rack), move_daemon));
+  const Status status = visit_decoded<fb::Daemon>(transaction, make_rack_index_prefix(rack), move_daemon);
+  if (!status && status.error().code == kLimitExceeded) {
+    return make_error(kLimitExceeded, "rack", "rewriting the daemons of rack ", rack,
+                      " exceeds the work of one request; split the batch, or split the rack with host.move");
+  }
+  RETURN_IF_ERROR(status);
   if (!previous || previous->site == site) return {};
   RETURN_IF_ERROR(delete_vacated_scopes(transaction, *previous));
   return clean_up_site_overrides(transaction);

@@ -39,6 +39,18 @@ TEST_F(SiteTest, DaemonsHaveTheSiteOfTheirRack) {
   EXPECT_EQ(list_field("/v1/racks", "rack").size(), 5);
 }
 
+TEST_F(SiteTest, RackThatExceedsOneRequestMovesOnceItIsSplit) {
+  for (uint32_t host = 100; host < 116; ++host) {
+    json commands = json::array();
+    for (uint32_t index = 0; index < 1000; ++index)
+      commands.push_back(make_daemon_creation(DaemonId(host * 1000 + index), host, 100));
+    map.apply_valid_command(make_batch(commands));
+  }
+  EXPECT_EQ(apply_json(make_move("rack-100", "site-0")), "limit_exceeded rack");
+  map.apply_valid_command({{"type", "host.move"}, {"host", "host-100"}, {"rack", "part"}, {"force", true}});
+  EXPECT_EQ(apply_json(make_move("part", "site-0")), "applied");
+}
+
 TEST_F(SiteTest, CreationSetsOnlyTheSiteOfANewRack) {
   EXPECT_EQ(apply_json(make_creation(100, 0, "site-1")), "failed_precondition site");
   EXPECT_EQ(apply_json(make_creation(100, 0, "")), "applied");
