@@ -1,5 +1,5 @@
 // A storage daemon: boots, handles one event per line of standard input, and shuts down at the end of the input.
-//   write POOL_ID EPOCH CLIENT INSTANCE_ID PUBLIC_KEY ADDRESS   a client's request
+//   write POOL_ID EPOCH CLIENT INSTANCE_ID PUBLIC_KEY ADDRESS   a client's request; the object's namespace may follow
 //   witnesses                                                   a round of heartbeats begins; prints whom to probe too
 //   sent DAEMON_ID                                              a heartbeat to a peer or a witness is sent
 //   answered DAEMON_ID, unanswered DAEMON_ID                    that heartbeat has its answer, or has timed out
@@ -28,12 +28,14 @@ const char* handle_write(clustermap::Client& client, std::istream& request) {
   if (!(request >> pool_id >> epoch >> peer.name >> peer.instance_id >> peer.public_key >> peer.address)) {
     return "malformed";
   }
+  std::string namespace_name;
+  request >> namespace_name;
   // The decision needs a map that is at least as new as the sender's.
   client.wait_for_epoch(epoch);
   // This daemon serves by freshness: cut off from the cluster, it may lack a fence, and so it refuses everyone.
   const std::optional<clustermap::ClusterMap> map = client.get_serving_map();
   if (!map) return "unavailable";
-  const auto decision = map->authorize_client(peer, pool_id, clustermap::Access::kWrite);
+  const auto decision = map->authorize_namespace(peer, pool_id, namespace_name, clustermap::Access::kWrite);
   return decision == clustermap::AccessDecision::kAllowed ? "allowed" : "denied";
 }
 
@@ -79,6 +81,7 @@ int main(int argc, char** argv) try {
   clustermap::Client client(
       {.config_file = argv[1], .daemon_id = std::stoul(argv[4]), .cache_directory = argv[3], .on_epoch = print_changes},
       clustermap::PrivateKey::load_file(argv[2]));
+  client.enable_namespaces();
   client.boot_daemon({argv[5]});
   std::cout << "up\n";
   Heartbeats heartbeats;

@@ -53,7 +53,7 @@ class AttachedSubscriber final : public Subscriber {
     subscription_.emplace(config, std::move(options));
     if (const std::optional<DaemonId> id = plan.options.daemon_id) {
       subscription_->change_notices(
-          [&](auto& notices, const auto&) { notices.request_boot({make_daemon_address(*id)}); });
+          [&](auto& notices, const auto&) { notices.enable_feature(Feature::kNamespaces); notices.request_boot({make_daemon_address(*id)}); });
     }
     epoll_event event{EPOLLIN, {.ptr = this}};
     check_system_call(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, subscription_->get_descriptor(), &event), "epoll_ctl");

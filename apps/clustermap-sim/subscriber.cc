@@ -30,6 +30,7 @@ class LibrarySubscriber final : public Subscriber {
                  .on_status_change = [this](Client&, const ClientStatus& status) { handle_status(status); }},
                 PrivateKey(options.private_key)) {
     recorder.count_library_subscriber();
+    if (daemon_id_) client_.enable_namespaces();
     if (daemon_id_) call_without_waiting([this] { client_.boot_daemon({make_daemon_address(*daemon_id_)}, {}); });
   }
 

@@ -63,6 +63,11 @@ struct Heartbeat {
   int64_t send_time_ns = 0;  // By CLOCK_BOOTTIME.
 };
 
+struct ClientAttachments {
+  Epoch epoch = 0;
+  std::vector<NamespaceAttachment> attachments{};  // In that epoch, ordered by pool id and name.
+};
+
 struct ClientStatus {
   bool is_connected = false;
   // If false, the map has every epoch that was acknowledged more than 3 s ago.
@@ -145,6 +150,9 @@ class Client {
   // The same for each of `pgs`, with one download.
   std::vector<std::vector<PgInterval>> fetch_past_intervals_of_pgs(const std::vector<PgId>& pgs, Epoch first_epoch,
                                                                    Epoch last_epoch, Timeout timeout = kDefaultTimeout);
+  // Returns this client's own attachments, in the epoch of get_map() or a later one. It needs no access section.
+  // A new writer is listed before the barrier of its handover has passed. Throws `forbidden` for a daemon.
+  ClientAttachments fetch_attachments(Timeout timeout = kDefaultTimeout);
   DaemonStatus get_daemon_status() const;
 
   // The remaining functions are for daemons, and throw `forbidden` for a client.
@@ -160,6 +168,9 @@ class Client {
   // Declares the rule for the following boots; kFreshness by default. A cluster whose upgrade from release 0.2 is not
   // finalized records kFreshness.
   void set_serving_rule(ServingRule rule);
+  // Declares for the following boots that the daemon authorizes each request by ClusterMap::authorize_namespace().
+  // Without it, the daemon lacks the feature `namespaces`, and cannot boot once the cluster requires that.
+  void enable_namespaces();
   // Call it for each request, and authorize the request by the result. Returns the newest map if that shows this
   // process as up, and is fresh or the cluster has recorded kPeering and has not denied this daemon. Takes no lock.
   std::optional<ClusterMap> get_serving_map() const;

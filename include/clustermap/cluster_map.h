@@ -99,6 +99,16 @@ enum class AccessDecision {
   kForbidden,        // The client's grant does not cover this pool and access.
 };
 
+// A client's access to one namespace.
+struct NamespaceAttachment {
+  PoolId pool_id = 0;
+  std::string namespace_name;
+  Access access = Access::kRead;
+  bool is_exclusive = false;  // While this attachment exists, the namespace has at most one writer.
+
+  bool operator==(const NamespaceAttachment&) const = default;
+};
+
 // One verified epoch of the map. It is immutable and thread-safe, and a copy takes constant time.
 // A function that needs a section that ClientOptions::sections omits throws `missing_section`. A function that depends
 // on a malformed record throws `malformed_record`, except that lists skip it and authorization denies access.
@@ -129,6 +139,8 @@ class ClusterMap {
   std::vector<PoolInfo> list_pools() const;
   // `scope` is "cluster", "site:NAME", "rack:NAME" or "host:NAME", and must match exactly.
   bool has_flag(std::string_view flag, std::string_view scope = "cluster") const;
+  // Whether `flag` is set for the cluster, or for the host, rack or site of the daemon. False for an unknown daemon.
+  bool has_daemon_flag(std::string_view flag, DaemonId daemon_id) const;
   // `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID"; any other throws `invalid_argument`. The list is in
   // key order. These need the topology section, and for a pool also the pools section.
   std::optional<Attribute> find_attribute(std::string_view scope, std::string_view key) const;
@@ -148,6 +160,13 @@ class ClusterMap {
 
   // Throws `invalid_argument` if `client.address` is malformed.
   [[nodiscard]] AccessDecision authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const;
+  // As authorize_client(), for an object in a namespace. An empty name stands for the objects outside all namespaces.
+  // A grant on the pool covers every namespace, except for writes to an exclusive one.
+  [[nodiscard]] AccessDecision authorize_namespace(const ClientCredentials& client, PoolId pool_id,
+                                                   std::string_view namespace_name, Access access) const;
+  // Ordered by pool id and name. Empty for an unknown client. Without the access section, use
+  // Client::fetch_attachments().
+  std::vector<NamespaceAttachment> list_attachments(std::string_view client_name) const;
 
   // For the library's own use.
   explicit ClusterMap(std::shared_ptr<const State> state) : state_(std::move(state)) {}

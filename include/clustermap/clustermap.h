@@ -190,6 +190,7 @@ clustermap_error clustermap_list_tombstones(const clustermap_map* map, clusterma
 clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count);
 /* `scope` is "cluster", "site:NAME", "rack:NAME" or "host:NAME". */
 clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set);
+clustermap_error clustermap_has_daemon_flag(const clustermap_map* map, const char* flag, uint32_t daemon_id, bool* is_set);
 /* `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID". The list is in key order, and sets `*count` also with
  * CLUSTERMAP_BUFFER_TOO_SMALL. */
 clustermap_error clustermap_find_attribute(const clustermap_map* map, const char* scope, const char* key,
@@ -216,6 +217,23 @@ clustermap_error clustermap_find_nearest_daemon(const clustermap_map* map, const
 /* Only CLUSTERMAP_OK permits the access. A denial is CLUSTERMAP_UNAUTHENTICATED, _BLOCKLISTED or _FORBIDDEN. */
 clustermap_error clustermap_authorize_client(const clustermap_map* map, const clustermap_credentials* credentials,
                                              uint32_t pool_id, clustermap_access access);
+/* The same for an object in a namespace. With `name_size` 0, for one outside all namespaces. */
+clustermap_error clustermap_authorize_namespace(const clustermap_map* map, const clustermap_credentials* credentials,
+                                                uint32_t pool_id, const char* namespace_name, size_t name_size,
+                                                clustermap_access access);
+
+/* A client's access to one namespace. */
+#define CLUSTERMAP_MAX_ATTACHMENTS 128
+typedef struct {
+  uint32_t pool_id;
+  clustermap_access access;
+  bool is_exclusive;
+  char namespace_name[CLUSTERMAP_NAME_SIZE];
+} clustermap_attachment;
+
+/* Needs the access section. Empty for an unknown client. */
+clustermap_error clustermap_list_attachments(const clustermap_map* map, const char* client_name,
+                                             clustermap_attachment* attachments, size_t capacity, size_t* count);
 
 /* Visits the encoded records whose keys start with `prefix`, in key order. */
 clustermap_error clustermap_visit_records(const clustermap_map* map, const char* prefix,
@@ -336,6 +354,10 @@ clustermap_error clustermap_fetch_past_map(clustermap_client* client, uint64_t e
 clustermap_error clustermap_fetch_past_intervals(clustermap_client* client, const clustermap_pg_id* pgs,
                                                  size_t pg_count, uint64_t first_epoch, uint64_t last_epoch,
                                                  clustermap_pg_interval* intervals, size_t capacity, size_t* count);
+/* This client's own attachments in `*epoch`, which is at least `min_epoch`, or CLUSTERMAP_PENDING. It needs no access
+ * section. A new writer is listed before the barrier of its handover has passed. */
+clustermap_error clustermap_fetch_attachments(clustermap_client* client, uint64_t min_epoch, uint64_t* epoch,
+                                              clustermap_attachment* attachments, size_t capacity, size_t* count);
 
 /* For daemons. These start a request, and `daemon_phase` shows its progress. `addresses` are IP:PORT. */
 clustermap_error clustermap_boot_daemon(clustermap_client* client, const char* const* addresses, size_t address_count);
@@ -345,6 +367,8 @@ clustermap_error clustermap_set_automatic_boot(clustermap_client* client, bool i
 typedef enum { CLUSTERMAP_SERVES_BY_FRESHNESS, CLUSTERMAP_SERVES_BY_PEERING } clustermap_serving_rule;
 /* Declares the rule for the following boots; by freshness by default. See ServingRule in client.h. */
 clustermap_error clustermap_set_serving_rule(clustermap_client* client, clustermap_serving_rule rule);
+/* Declares for the following boots that the daemon uses clustermap_authorize_namespace() for each request. */
+clustermap_error clustermap_enable_namespaces(clustermap_client* client);
 /* The map by which to authorize a request, or CLUSTERMAP_PENDING while this process must not serve. */
 clustermap_error clustermap_get_serving_map(const clustermap_client* client, clustermap_map* map);
 /* As the functions of these names in client.h. */

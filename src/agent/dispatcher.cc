@@ -4,6 +4,7 @@
 
 #include "agent/filtered_access.h"
 #include "base/check.h"
+#include "feed/client_namespaces.h"
 #include "feed/access_query.h"
 #include "map/keys.h"
 #include "protocol/revocations.h"
@@ -82,6 +83,10 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
         forward_notice(id, subscriber, request.notice());
       }
       break;
+    case pb::AttachmentRequest::kGetNamespaces:
+      if (identity.is_daemon()) return Error{ErrorCode::kForbidden, "only a client may send get_namespaces"};
+      send_namespaces(id, identity.name);
+      break;
     case pb::AttachmentRequest::kGetHistory:
       if (Status status = past_epochs_.add_request(id, request.get_history(), subscriber.sections, epoch_->state.epoch);
           !status)
@@ -92,6 +97,15 @@ Status Dispatcher::handle_request(SubscriberId id, const pb::AttachmentRequest& 
   }
   send_pending_events(id, subscriber);
   return {};
+}
+
+// The subscriber repeats its request if the socket is full.
+void Dispatcher::send_namespaces(SubscriberId id, std::string_view client_name) {
+  std::optional<pb::ClientNamespaces> answer = feed::encode_client_namespaces(epoch_->state, client_name);
+  if (!answer) return;
+  pb::AttachmentEvent event;
+  *event.mutable_namespaces() = *std::move(answer);
+  std::ignore = environment_.try_send_event(id, event);
 }
 
 void Dispatcher::forward_notice(SubscriberId id, const Subscriber& subscriber, pb::DaemonNotice notice) {

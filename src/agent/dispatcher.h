@@ -116,6 +116,7 @@ class Dispatcher {
   void disconnect_subscriber(SubscriberId id, const Error& reason);
   void send_pending_events(SubscriberId id, Subscriber& subscriber);
   bool try_transfer_generation(SubscriberId id, Subscriber& subscriber);
+  void send_namespaces(SubscriberId id, std::string_view client_name);
   void forward_notice(SubscriberId id, const Subscriber& subscriber, pb::DaemonNotice notice);
   void send_all_pending_events();
   void send_epoch_events();

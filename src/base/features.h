@@ -19,15 +19,19 @@ enum class Feature : uint8_t {
   kClientAssignment,
   kTombstones,
   kPlacementV2,
-  kLocationFences
+  kLocationFences,
+  kNamespaces,
+  kInstanceKeys
 };
-inline constexpr std::array<std::string_view, 6> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment",
-                                                                  "tombstones",  "placement_v2",   "location_fences"};
+inline constexpr std::array<std::string_view, 8> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment",
+                                                                  "tombstones",  "placement_v2",   "location_fences", "namespaces", "instance_keys"};
 
 using FeatureMask = uint64_t;
 inline constexpr FeatureMask kSupportedFeatures = (FeatureMask{1} << kFeatureNames.size()) - 1;
 // Those of release 0.2, which is the first with agents. Every agent, attached library and relay of a rack has them.
 inline constexpr FeatureMask kBaselineFeatures = 0b111;
+// The library alone cannot enforce these, so a daemon boots with one only if its program has enabled it.
+inline constexpr FeatureMask kApplicationFeatures = FeatureMask{1} << static_cast<int>(Feature::kNamespaces);
 
 inline constexpr std::string_view kFeaturePrefix = "t/feature/";
 

@@ -194,6 +194,21 @@ std::vector<std::vector<PgInterval>> Client::fetch_past_intervals_of_pgs(const s
   return intervals->list_intervals();
 }
 
+ClientAttachments Client::fetch_attachments(Timeout timeout) {
+  client::Subscription& subscription = implementation_->subscription;
+  subscription.require_client();
+  const Epoch min_epoch = get_map().get_epoch();
+  implementation_->runner.post_task([min_epoch](auto& core) { core.get_namespaces().request_attachments(min_epoch); });
+  std::optional<ClientAttachments> result;
+  implementation_->runner.wait_until(
+      [&](const auto&, const auto&) {
+        result = subscription.get_namespaces().find_attachments(min_epoch);
+        return result.has_value();
+      },
+      make_deadline(timeout), "the client's attachments");
+  return *std::move(result);
+}
+
 ClusterMap Client::boot_daemon(const std::vector<std::string>& addresses, Timeout timeout) {
   implementation_->subscription.require_daemon();
   implementation_->serving_gate.record_boot_request(implementation_->subscription);
@@ -225,6 +240,10 @@ void Client::set_automatic_boot(bool is_enabled) {
 void Client::set_serving_rule(ServingRule rule) {
   implementation_->change_notices(
       [rule](auto& notices, const auto&) { notices.set_serves_by_peering(rule == ServingRule::kPeering); });
+}
+
+void Client::enable_namespaces() {
+  implementation_->change_notices([](auto& notices, const auto&) { notices.enable_feature(Feature::kNamespaces); });
 }
 
 std::optional<ClusterMap> Client::get_serving_map() const {

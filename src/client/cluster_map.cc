@@ -9,6 +9,7 @@
 #include "map/alive_epochs.h"
 #include "map/attributes.h"
 #include "map/keys.h"
+#include "map/namespaces.h"
 #include "map/placement.h"
 #include "map/record_codec.h"
 #include "map/schema.h"
@@ -240,6 +241,11 @@ uint32_t ClusterMap::get_placement_pg_count(PoolId pool_id) const {
 bool ClusterMap::is_pool_full(PoolId pool_id) const { return require_pool(*state_, pool_id).is_full(); }
 
 AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, PoolId pool_id, Access access) const {
+  return authorize_namespace(client, pool_id, {}, access);
+}
+
+AccessDecision ClusterMap::authorize_namespace(const ClientCredentials& client, PoolId pool_id,
+                                               std::string_view namespace_name, Access access) const {
   const RecordSet& records = require_section(*state_, Section::kAccess);
   const map::IpAddress address = parse_peer_address(client.address);
   const auto* record = map::find_decoded<fb::Client>(records, map::make_client_key(client.name));
@@ -252,8 +258,20 @@ AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, Poo
       map::is_address_blocklisted(records, address, &client::get_prefix_lengths(records))) {
     return AccessDecision::kBlocklisted;
   }
-  const uint32_t missing_access = static_cast<uint32_t>(access) & ~map::get_pool_access(*record, pool_id);
-  return missing_access == 0 ? AccessDecision::kAllowed : AccessDecision::kForbidden;
+  const bool has_access = map::has_namespace_access(records, *record, client.instance_id, pool_id, namespace_name,
+                                                    static_cast<uint32_t>(access));
+  return has_access ? AccessDecision::kAllowed : AccessDecision::kForbidden;
+}
+
+std::vector<NamespaceAttachment> ClusterMap::list_attachments(std::string_view client_name) const {
+  std::vector<NamespaceAttachment> attachments;
+  const auto* client = find_table<fb::Client>(*state_, map::make_client_key(client_name));
+  if (client == nullptr || client->namespaces() == nullptr) return attachments;
+  for (const fb::NamespaceGrant* grant : *client->namespaces()) {
+    attachments.push_back(
+        {grant->pool_id(), grant->name()->str(), static_cast<Access>(grant->access()), grant->is_exclusive()});
+  }
+  return attachments;
 }
 
 }  // namespace clustermap::inline v1

@@ -181,7 +181,7 @@ bool DaemonNotices::is_beacon_due(const RecordReader& records, TimePoint now) {
 void DaemonNotices::add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now) {
   notice.mutable_boot()->mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
   notice.mutable_boot()->set_previous_up_from_epoch(previous_up_from_epoch);
-  notice.mutable_boot()->set_features(kSupportedFeatures);
+  notice.mutable_boot()->set_features(features_);
   notice.mutable_boot()->set_serves_by_peering(serves_by_peering_);
   if (!std::exchange(has_sent_requested_boot_, true)) request_up_from_epoch_ = previous_up_from_epoch;
   last_boot_notice_ = {previous_up_from_epoch, now};

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/features.h"
 #include "base/record_reader.h"
 #include "feed/heartbeat_log.h"
 #include "protocol/subscriber.pb.h"
@@ -68,6 +69,8 @@ class DaemonNotices {
   // Whether the daemon boots again after it is marked down; on by default. It does not recall a notice.
   void set_automatic_boot(bool is_enabled) { boots_automatically_ = is_enabled; }
   // Declared by the following boots.
+  // Applies to the following boots. `feature` is one of kApplicationFeatures.
+  void enable_feature(Feature feature) { features_ |= to_mask(feature); }
   void set_serves_by_peering(bool serves_by_peering) { serves_by_peering_ = serves_by_peering; }
   void report_failure(const RecordReader& records, DaemonId target_id, TimePoint now);
   void withdraw_report(DaemonId target_id);
@@ -113,6 +116,7 @@ class DaemonNotices {
   Goal goal_ = Goal::kNone;
   bool boots_automatically_ = true;
   bool serves_by_peering_ = false;
+  FeatureMask features_ = kSupportedFeatures & ~kApplicationFeatures;
   bool is_boot_requested_ = false;  // By the application, and not yet seen in the map.
   bool has_sent_requested_boot_ = false;
   bool is_boot_deferred_ = false;

@@ -133,6 +133,26 @@ uint32_t get_pool_access(const fb::Client& client, PoolId pool_id) {
   return 0;
 }
 
+std::vector<PoolId> list_client_pools(const fb::Client& client) {
+  std::vector<PoolId> pool_ids;
+  if (client.grants() != nullptr) {
+    for (const fb::Grant* grant : *client.grants()) pool_ids.emplace_back(grant->pool_id());
+  }
+  if (client.namespaces() == nullptr) return pool_ids;
+  for (const fb::NamespaceGrant* grant : *client.namespaces()) pool_ids.emplace_back(grant->pool_id());
+  std::ranges::sort(pool_ids);
+  pool_ids.erase(std::ranges::unique(pool_ids).begin(), pool_ids.end());
+  return pool_ids;
+}
+
+bool has_write_access(const fb::Client& client) {
+  const auto has_write_grant = [](const auto* grants) {
+    return grants != nullptr && std::any_of(grants->begin(), grants->end(),
+                                            [](const auto* grant) { return (grant->access() & kWriteAccess) != 0; });
+  };
+  return has_write_grant(client.grants()) || has_write_grant(client.namespaces());
+}
+
 SectionMask get_client_sections(const RecordReader& records, std::string_view client_name) {
   const auto* client = find_decoded<fb::Client>(records, make_client_key(client_name));
   if (client == nullptr) return 0;

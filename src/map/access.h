@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/record_reader.h"
@@ -63,6 +64,10 @@ bool is_daemon_key(const RecordReader& records, DaemonId daemon_id, std::string_
 
 // Returns the access bits that the client has for the pool, or 0 without a grant.
 uint32_t get_pool_access(const fb::Client& client, PoolId pool_id);
+// Returns the pools for which the client has a grant or a namespace, in ascending order.
+std::vector<PoolId> list_client_pools(const fb::Client& client);
+// Whether the client may write to any pool or namespace.
+bool has_write_access(const fb::Client& client);
 // Returns the published sections that the client may receive, or 0 without a grant.
 SectionMask get_client_sections(const RecordReader& records, std::string_view client_name);
 

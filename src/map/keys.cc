@@ -101,6 +101,10 @@ std::string make_alive_group_key(DaemonId id) {
 
 std::string make_client_key(std::string_view name) { return join_parts({kClientPrefix, name}); }
 
+std::string make_namespace_key(PoolId pool_id, std::string_view name) {
+  return join_parts({kNamespacePrefix, format_key_number(pool_id), "/", name});
+}
+
 std::string make_address_blocklist_key(std::string_view canonical_address) {
   return join_parts({kBlocklistPrefix, "ip/", canonical_address});
 }

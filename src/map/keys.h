@@ -23,6 +23,7 @@ inline constexpr std::string_view kOverridePrefix = "p/override/";
 inline constexpr std::string_view kClientPrefix = "a/client/";
 inline constexpr std::string_view kBlocklistPrefix = "a/block/";
 inline constexpr std::string_view kLocationFencePrefix = "a/fence/";
+inline constexpr std::string_view kNamespacePrefix = "a/namespace/";
 inline constexpr std::string_view kOwnerPrefix = "s/owner/";
 inline constexpr std::string_view kFenceOwnerPrefix = "s/fence-owner/";
 inline constexpr std::string_view kDaemonSourcePrefix = "s/source/";
@@ -57,6 +58,8 @@ std::string make_acting_group_prefix(PoolId pool_id);
 std::string make_acting_group_key(PoolId pool_id, uint32_t pg);
 std::string make_alive_group_key(DaemonId id);
 std::string make_client_key(std::string_view name);
+// With an empty `name`, the prefix of the pool's namespaces.
+std::string make_namespace_key(PoolId pool_id, std::string_view name);
 std::string make_address_blocklist_key(std::string_view canonical_address);
 std::string make_instance_blocklist_key(std::string_view client, std::string_view instance_id);
 // `scope` is "host:NAME" or "site:NAME".

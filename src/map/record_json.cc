@@ -11,6 +11,7 @@
 #include "map/alive_epochs.h"
 #include "map/attributes.h"
 #include "map/keys.h"
+#include "map/namespaces.h"
 #include "map/pool_cleanup.h"
 #include "map/racks.h"
 #include "map/record_codec.h"
@@ -359,6 +360,62 @@ void write_locations(FieldWriter& field_writer, const fb::Client& client) {
   writer->end_array();
 }
 
+// Writes the fields that an attachment has in common with its copy, and ends the object.
+void finish_attachment(JsonWriter& writer, const auto& attachment) {
+  writer.write_field("access", FieldWriter::get_choice(kAccessChoice, attachment.access() - 1U));
+  writer.write_field("exclusive", attachment.is_exclusive());
+  writer.end_object();
+}
+
+void write_namespace_grants(FieldWriter& field_writer, const fb::Client& client) {
+  JsonWriter* writer = field_writer.begin_value(client.namespaces() == nullptr);
+  if (writer == nullptr) return;
+  writer->begin_array();
+  for (const fb::NamespaceGrant* grant : *client.namespaces()) {
+    writer->begin_object();
+    writer->write_field("pool", get_pool_name(field_writer.get_records(), grant->pool_id()));
+    writer->write_field("namespace", to_view(grant->name()));
+    finish_attachment(*writer, *grant);
+  }
+  writer->end_array();
+}
+
+void write_writer_instance(FieldWriter& writer, const fb::Client& client) {
+  if (client.namespaces() != nullptr) writer.write_value(get_writer_instance(client));
+}
+
+void write_attachments(FieldWriter& field_writer, const fb::Namespace& record) {
+  JsonWriter& writer = *field_writer.begin_value();
+  writer.begin_array();
+  for (const fb::Attachment* attachment : *record.attachments()) {
+    writer.begin_object();
+    writer.write_field("client", to_view(attachment->client()));
+    finish_attachment(writer, *attachment);
+  }
+  writer.end_array();
+}
+
+void write_namespace_pool(FieldWriter& writer, const fb::Namespace& record) {
+  writer.begin_value()->write_value(get_pool_name(writer.get_records(), record.pool_id()));
+}
+
+void write_exclusiveness(FieldWriter& writer, const fb::Namespace& record) { writer.write_value(is_exclusive(record)); }
+
+constexpr Field kAttachmentFields[] = {{"client", kString}, {"access", kAccessChoice}, {"exclusive", kBoolean}};
+constexpr ValueType kAttachment{.kind = ValueType::Kind::kObject, .name = "Attachment", .fields = kAttachmentFields};
+constexpr Field kNamespaceGrantFields[] = {
+    {"pool", kString}, {"namespace", kString}, {"access", kAccessChoice}, {"exclusive", kBoolean}};
+constexpr ValueType kNamespaceGrant{
+    .kind = ValueType::Kind::kObject, .name = "NamespaceGrant", .fields = kNamespaceGrantFields};
+
+constexpr ItemField<fb::Namespace> kNamespaceFields[] = {
+    {{"pool", kString}, write_namespace_pool},
+    {{"pool_id", kUnsigned}, write_member<&fb::Namespace::pool_id>},
+    {{"namespace", kString}, write_member<&fb::Namespace::name>},
+    {{"exclusive", kBoolean, "One of its attachments is exclusive, so it has at most one writer"}, write_exclusiveness},
+    {{"attachments", kList<kAttachment>, "Ordered by client"}, write_attachments},
+};
+
 constexpr Field kLocationFields[] = {{"instance_id", kString},
                                      {"host", kString},
                                      {"site", kString, "That of its host at that time", kOptional},
@@ -376,6 +433,9 @@ constexpr ItemField<fb::Client> kClientFields[] = {
     {{"instance_ids", kList<kString>, "The assigned instances; absent if every instance is permitted", kOptional},
      write_instance_ids},
     {{"locations", kList<kLocation>, "Of the assigned instances that have a host", kOptional}, write_locations},
+    {{"namespaces", kList<kNamespaceGrant>, "Its attachments", kOptional}, write_namespace_grants},
+    {{"writer_instance_id", kString, "With `namespaces`: the one assigned instance that may write to the exclusive ones", kOptional},
+     write_writer_instance},
 };
 
 constexpr ItemField<fb::LocationFence> kLocationFenceFields[] = {
@@ -423,6 +483,7 @@ constexpr ItemField<fb::Token> kTokenFields[] = {
 constexpr ItemType kItemTypes[] = {
     make_item_type<fb::Daemon, kDaemonFields>(kDaemonPrefix, "daemon", "Daemon"),
     make_item_type<fb::Client, kClientFields>(kClientPrefix, "client", "Client"),
+    make_item_type<fb::Namespace, kNamespaceFields>(kNamespacePrefix, "namespace", "Namespace"),
     make_item_type<fb::BlocklistEntry, kBlocklistFields>(kBlocklistPrefix, "blocklist", "BlocklistEntry"),
     make_item_type<fb::LocationFence, kLocationFenceFields>(kLocationFencePrefix, "location_fence", "LocationFence"),
     make_item_type<fb::Override, kOverrideFields>(kOverridePrefix, "override", "Override"),

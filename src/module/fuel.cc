@@ -19,7 +19,7 @@ constexpr size_t kMaxSeekCount = 160;
 }  // namespace
 
 void FuelEstimate::add_records(std::string_view prefix) {
-  record_count_ += command_count_ - 1;
+  add_batch_records();
   if (is_saturated()) return;
   const size_t key_count = HostRecords::count_keys(prefix, kMaxSeekCount - seek_count_);
   record_count_ += key_count;

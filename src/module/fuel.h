@@ -16,6 +16,8 @@ class FuelEstimate {
   void add_references(size_t count) { reference_count_ += count; }
   // Provides for rewriting each record under `prefix`, and each that another command of the batch may add there.
   void add_records(std::string_view prefix);
+  // Provides for one record for each other command of the batch.
+  void add_batch_records() { record_count_ += command_count_ - 1; }
   // Gives the request the maximum.
   void add_unknown_records();
   // Gives a batch the maximum, and a single command nothing more.

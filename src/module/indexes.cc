@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "map/access.h"
 #include "map/keys.h"
 #include "module/errors.h"
 #include "module/kinds/record_kind.h"
@@ -39,16 +40,12 @@ bool has_same_constraints(const fb::Pool& left, const fb::Pool& right) {
 }
 
 std::vector<PoolId> subtract_grants(const fb::Client& client, const fb::Client* other) {
-  std::vector<PoolId> pool_ids;
-  if (client.grants() == nullptr) return pool_ids;
-  const size_t other_count = other == nullptr ? 0 : flatbuffers::VectorLength(other->grants());
-  size_t index = 0;
-  for (const fb::Grant* grant : *client.grants()) {
-    const PoolId pool_id = grant->pool_id();
-    while (index < other_count && other->grants()->Get(index)->pool_id() < pool_id) ++index;
-    if (index == other_count || other->grants()->Get(index)->pool_id() != pool_id) pool_ids.push_back(pool_id);
-  }
-  return pool_ids;
+  std::vector<PoolId> pool_ids = map::list_client_pools(client);
+  if (other == nullptr || pool_ids.empty()) return pool_ids;
+  const std::vector<PoolId> other_ids = map::list_client_pools(*other);
+  std::vector<PoolId> difference;
+  std::ranges::set_difference(pool_ids, other_ids, std::back_inserter(difference));
+  return difference;
 }
 
 std::vector<map::IpAddress> get_ip_addresses(const fb::Daemon& daemon) {

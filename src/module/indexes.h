@@ -38,7 +38,7 @@ bool has_same_location(const fb::Daemon& left, const fb::Daemon& right, bool com
 bool has_same_constraints(const fb::Pool& left, const fb::Pool& right);
 // Returns each address once.
 std::vector<map::IpAddress> get_ip_addresses(const fb::Daemon& daemon);
-// Returns the pools for which `client` has a grant and `other`, which may be null, has none.
+// Returns the pools for which `client` has a grant or a namespace and `other`, which may be null, has neither.
 std::vector<PoolId> subtract_grants(const fb::Client& client, const fb::Client* other);
 
 std::string make_pool_index_key(std::string_view name);
@@ -64,7 +64,7 @@ std::string make_old_daemon_index_prefix(FeatureMask features);
 std::string make_override_index_prefix(DaemonId daemon_id);
 // Calls `handler`, until it fails, with each pool that has such overrides, and with their index prefix.
 Status visit_override_pools(DaemonId daemon_id, const std::function<Status(PoolId, std::string_view prefix)>& handler);
-// The clients with a grant for a pool. The client's name follows the prefix.
+// The clients with a grant for a pool or for one of its namespaces. The client's name follows the prefix.
 std::string make_grant_index_prefix(PoolId pool_id);
 
 // The effect of one write on the index entries and the counters.

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "map/access.h"
 #include "module/token_scope.h"
 
 namespace clustermap::module {
 namespace {
 
-// The value is a Client with only `grants`. The record exists only while the client is absent and has fences.
+// The value is a Client with only the pool ids of `grants`. The record exists only while the client is absent and has fences.
 std::string make_fence_pools_key(std::string_view client_name) {
   return concatenate_text(kFencePoolsPrefix, client_name);
 }
@@ -28,11 +29,11 @@ void register_instance_fence(Transaction& transaction, std::string_view client_n
 
 void keep_fence_pools(Transaction& transaction, std::string_view client_name) {
   const auto* client = map::find_decoded<fb::Client>(transaction, map::make_client_key(client_name));
-  // Without grants, the revocation deletes no index entry, so this record would grow the map.
-  if (client == nullptr || flatbuffers::VectorLength(client->grants()) == 0) return;
+  if (client == nullptr) return;
   fb::ClientT remainder;
-  remainder.grants = map::unpack_record(*client).grants;
-  if (has_instance_fences(transaction, client_name)) {
+  for (const PoolId pool_id : map::list_client_pools(*client)) remainder.grants.emplace_back(pool_id, 0);
+  // Without grants, the revocation deletes no index entry, so this record would grow the map.
+  if (!remainder.grants.empty() && has_instance_fences(transaction, client_name)) {
     transaction.send_write(make_fence_pools_key(client_name), map::encode_record(remainder));
   }
 }

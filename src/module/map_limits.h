@@ -32,6 +32,8 @@ inline constexpr size_t kMaxClientKeyCount = 8;
 inline constexpr size_t kMaxAssignedInstanceCount = 8;
 inline constexpr size_t kMaxAttributeCount = 256;  // Of one scope.
 inline constexpr size_t kMaxGrantCount = 256;
+// Of one namespace, and of one client. One request can rewrite all namespaces of a client, as its revocation does.
+inline constexpr size_t kMaxAttachmentCount = 128;
 inline constexpr size_t kMaxRemovedRelayCount = 4000;
 inline constexpr uint64_t kMaxTtlSeconds = 10ULL * 365 * 24 * 3600;
 inline constexpr size_t kMaxRelayCount = 4000;

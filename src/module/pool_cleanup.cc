@@ -2,6 +2,7 @@
 
 #include "map/placement.h"
 #include "map/pool_cleanup.h"
+#include "module/attachments.h"
 #include "module/errors.h"
 #include "module/indexes.h"
 #include "module/invariants.h"
@@ -38,11 +39,17 @@ Status delete_obsolete_override(Transaction& transaction, const fb::Pool* pool, 
   return is_valid ? Status() : transaction.delete_record(key);
 }
 
-Status revoke_grant(Transaction& transaction, std::string_view client_key, PoolId pool_id) {
+// Clears `has_room` if it leaves some of the client's namespaces to a later request.
+Status revoke_grant(Transaction& transaction, std::string_view client_key, PoolId pool_id, bool& has_room) {
   const auto* record = map::find_decoded<fb::Client>(transaction, client_key);
   if (record == nullptr) return {};
   fb::ClientT client = map::unpack_record(*record);
   std::erase_if(client.grants, [pool_id](const fb::Grant& grant) { return grant.pool_id() == pool_id; });
+  RETURN_IF_ERROR(detach_namespaces(transaction, client, [&](const fb::NamespaceGrantT& grant) {
+    if (grant.pool_id != pool_id) return false;
+    has_room = has_cleanup_room(transaction);
+    return has_room;
+  }));
   return transaction.put_record(client_key, client);
 }
 
@@ -51,9 +58,10 @@ Status revoke_grant(Transaction& transaction, std::string_view client_key, PoolI
 Status revoke_grants(Transaction& transaction, PoolId pool_id) {
   Status status;
   size_t revoked_count = 0;
+  bool has_room = true;
   transaction.scan_records(make_grant_index_prefix(pool_id), {}, [&](std::string_view, std::string_view client_key) {
-    status = revoke_grant(transaction, client_key, pool_id);
-    return status && ++revoked_count < kMaxRevokedGrantCount &&
+    status = revoke_grant(transaction, client_key, pool_id, has_room);
+    return status && has_room && ++revoked_count < kMaxRevokedGrantCount &&
            transaction.get_written_bytes() < kMaxWrittenBytes / 2 && host_get_used_fuel() < kMaxUsedFuel / 10 * 9;
   });
   return status;

@@ -18,7 +18,7 @@ Status clean_up_daemon_overrides(Transaction& transaction, DaemonId daemon_id);
 Status clean_up_site_overrides(Transaction& transaction);
 // Call before the deletion of the daemon. An override of placement version 2 keeps its other daemons, so nothing moves.
 Status remove_override_daemon(Transaction& transaction, DaemonId daemon_id);
-// Removes up to kMaxRevokedGrantCount grants for the pool.
+// Removes the grants and the attachments that up to kMaxRevokedGrantCount clients have for the pool.
 Status revoke_grants(Transaction& transaction, PoolId pool_id);
 
 }  // namespace clustermap::module

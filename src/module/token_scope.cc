@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/section.h"
+#include "map/access.h"
 #include "module/bounded_records.h"
 #include "module/instance_fences.h"
 
@@ -31,22 +32,32 @@ bool has_access_section(SectionMask sections) { return sections == 0 || (section
 Status check_pools(const RecordReader& records, const fb::Token& token, const fb::Client* client,
                    const JsonValue& fields) {
   if (token.pool_ids() == nullptr) return {};
-  if (client != nullptr && client->grants() != nullptr) {
-    for (const fb::Grant* grant : *client->grants()) {
-      if (is_pool_in_scope(token, grant->pool_id())) continue;
+  if (client != nullptr) {
+    for (const PoolId pool_id : map::list_client_pools(*client)) {
+      if (is_pool_in_scope(token, pool_id)) continue;
       return make_error(kForbidden, "", "client ", to_view(client->name()), " has a grant outside the pools of token ",
                         to_view(token.name()));
     }
   }
+  const auto check_pool = [&](std::string_view field, std::string_view name) -> Status {
+    const fb::Pool* pool = find_pool(records, name);
+    if (pool == nullptr || is_pool_in_scope(token, pool->id())) return {};
+    return make_error(kForbidden, field, "pool ", name, " is not among the pools of token ", to_view(token.name()));
+  };
+  if (const JsonValue* pool = fields.find_member("pool")) return check_pool("pool", pool->text);
   const JsonValue* pools = fields.find_member("pools");
   if (pools == nullptr) return {};
-  for (const JsonValue& grant : pools->children) {
-    const fb::Pool* pool = find_pool(records, grant.key);
-    if (pool == nullptr || is_pool_in_scope(token, pool->id())) continue;
-    return make_error(kForbidden, "pools", "pool ", grant.key, " is not among the pools of token ",
-                      to_view(token.name()));
-  }
+  for (const JsonValue& grant : pools->children) RETURN_IF_ERROR(check_pool("pools", grant.key));
   return {};
+}
+
+// By the prefix of `token`, or else by the client's owner.
+bool is_client_of_token(const HostRecords& records, const fb::Token& token, std::string_view name) {
+  if (token.has_client_prefix()) return name.starts_with(to_view(token.client_prefix()));
+  const HostRecords::ReadScope scope(records);
+  const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(name));
+  const std::string_view owner = client == nullptr ? "" : to_view(client->owner());
+  return owner == to_view(token.name()) || !is_live_owner(records, owner);
 }
 
 // Replacing a key would disconnect the host's agent, and let the caller speak for its daemons. The rack selects
@@ -116,6 +127,26 @@ Status restrict_client_sections(const Caller& caller, const JsonValue& fields, f
   }
   client.sections = kPublishedSections & ~to_mask(Section::kAccess);
   return {};
+}
+
+Status check_namespace_scope(const HostRecords& records, const Caller& caller, const fb::Namespace& record,
+                             const fb::Attachment* previous, const fb::NamespaceGrantT& grant) {
+  if (caller.role != Role::kOrchestrator) return {};
+  if (previous != nullptr && (grant.access & ~previous->access()) == 0 &&
+      (!grant.is_exclusive || previous->is_exclusive()))
+    return {};
+  bool has_other_tenant = false;
+  uint32_t own_access = 0;
+  for (const fb::Attachment* attachment : *record.attachments()) {
+    if (is_client_of_token(records, *caller.token, to_view(attachment->client()))) {
+      own_access |= attachment->access();
+    } else {
+      has_other_tenant = true;
+    }
+  }
+  if (!has_other_tenant || (grant.access == map::kReadAccess && (own_access & map::kReadAccess) != 0 && !grant.is_exclusive)) return {};
+  return make_error(kForbidden, "namespace", "namespace ", grant.name, " has a client outside the scope of token ",
+                    to_view(caller.token->name()), "; use an operator token");
 }
 
 Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,

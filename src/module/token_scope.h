@@ -19,6 +19,11 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
 // are those of the `client.grant` that has set the sections of `client`.
 Status restrict_client_sections(const Caller& caller, const JsonValue& fields, fb::ClientT& client);
 
+// Returns `forbidden` if `record` has a client of another orchestrator, unless `grant` adds nothing to `previous`, the
+// client's attachment or null, or only adds a reader beside one of the caller's own.
+Status check_namespace_scope(const HostRecords& records, const Caller& caller, const fb::Namespace& record,
+                             const fb::Attachment* previous, const fb::NamespaceGrantT& grant);
+
 // Sets the owner of `client`, which `caller` grants. `previous` is null for a new client.
 Status assign_client_owner(Transaction& transaction, const Caller& caller, const fb::Client* previous,
                            fb::ClientT& client);

@@ -7,12 +7,14 @@ namespace clustermap {
 
 std::optional<std::string_view> find_client_name(std::string_view key) {
   if (key.starts_with(kClientRecordPrefix)) return key.substr(kClientRecordPrefix.size());
+  if (key.starts_with(kNamespaceRecordPrefix)) return std::string_view();
   if (!key.starts_with(kInstanceFencePrefix)) return std::nullopt;
   key.remove_prefix(kInstanceFencePrefix.size());
   return key.substr(0, key.find('/'));
 }
 
 Interest::Interest(std::vector<std::string> client_names) : client_names_(std::move(client_names)) {
+  std::erase(client_names_, "");
   std::ranges::sort(client_names_);
   client_names_.erase(std::ranges::unique(client_names_).begin(), client_names_.end());
   std::string text;
@@ -38,6 +40,7 @@ void Interest::visit_client_records(const RecordReader& records, const RecordRea
 
 // '0' follows '/'.
 std::string_view skip_client_records(std::string_view client_key) {
+  if (client_key.starts_with(kNamespaceRecordPrefix)) return "a/namespace0";
   return client_key.starts_with(kClientRecordPrefix) ? "a/client0" : "a/block/instance0";
 }
 

@@ -8,8 +8,9 @@
 #include "records/record_set.h"
 
 // A filtered map has the topology and pools sections, and only a part of the access section. A *client record* is a
-// client's own record or a fence of one of its instances. Every other published record is *common*. A filtered map has
-// all common records, and the client records of the clients that its interest names.
+// client's own record or a fence of one of its instances. A namespace counts as a record of no client, because a
+// client's own record repeats its attachments. Every other published record is *common*. A filtered map has all common
+// records, and the client records of the clients that its interest names.
 namespace clustermap {
 
 // The sections that a filtered map has completely.
@@ -17,8 +18,9 @@ inline constexpr SectionMask kFilteredSections = to_mask(Section::kTopology) | t
 // The name follows. In a fence's key, a slash ends it.
 inline constexpr std::string_view kClientRecordPrefix = "a/client/";
 inline constexpr std::string_view kInstanceFencePrefix = "a/block/instance/";
+inline constexpr std::string_view kNamespaceRecordPrefix = "a/namespace/";
 
-// Returns nullopt for a common record.
+// Returns nullopt for a common record, and an empty name, which no Interest contains, for a namespace.
 std::optional<std::string_view> find_client_name(std::string_view key);
 
 // An immutable set of client names.

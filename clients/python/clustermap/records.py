@@ -244,11 +244,43 @@ class InstanceLocation:
     version: _UInt64
 
 
-def _read_instance_locations(table: Any, offset: int) -> tuple[InstanceLocation, ...]:
-    indexes = range(table.VectorLen(offset) if offset else 0)
-    elements = (flatbuffers.Table(table.Bytes, table.Indirect(table.Vector(offset) + 4 * index)) for index in indexes)
-    readers = _FIELD_READERS[InstanceLocation]
-    return tuple(InstanceLocation(*[read(item, item.Offset(field)) for field, read in readers]) for item in elements)
+_Access = Annotated[Access, _make_scalar_reader("B", convert=lambda bits: _ACCESS_BY_BITS.get(bits, "unknown"))]
+
+
+@dataclass(frozen=True)
+class NamespaceGrant:
+    """A client's attachment to the namespace `name`."""
+
+    pool_id: _UInt32
+    name: _String
+    access: _Access
+    is_exclusive: _Bool
+
+
+@dataclass(frozen=True)
+class Attachment:
+    """While it has `is_exclusive`, its namespace has at most one writer."""
+
+    client: _String
+    access: _Access
+    is_exclusive: _Bool
+
+
+def _make_table_list_reader(element_type: type) -> _FieldReader:
+    def read_tables(table: Any, offset: int) -> tuple[object, ...]:
+        indexes = range(table.VectorLen(offset) if offset else 0)
+        items = (flatbuffers.Table(table.Bytes, table.Indirect(table.Vector(offset) + 4 * index)) for index in indexes)
+        readers = _FIELD_READERS[element_type]
+        return tuple(element_type(*[read(item, item.Offset(field)) for field, read in readers]) for item in items)
+
+    return read_tables
+
+
+@dataclass(frozen=True)
+class Namespace(Record):
+    pool_id: _UInt32
+    name: _String
+    attachments: Annotated[tuple[Attachment, ...], _make_table_list_reader(Attachment)]
 
 
 @dataclass(frozen=True)
@@ -262,7 +294,10 @@ class Client(Record):
     owner: _OptionalString = None
     is_assigned: _Bool = False
     instance_ids: Annotated[tuple[str, ...], _read_strings] = ()
-    locations: Annotated[tuple[InstanceLocation, ...], _read_instance_locations] = ()
+    locations: Annotated[tuple[InstanceLocation, ...], _make_table_list_reader(InstanceLocation)] = ()
+    namespaces: Annotated[tuple[NamespaceGrant, ...], _make_table_list_reader(NamespaceGrant)] = ()
+    # The element of `instance_ids` that may write to exclusive namespaces.
+    writer_index: Annotated[int, _make_scalar_reader("B")] = 0
 
     def admits_instance(self, instance_id: str) -> bool:
         """False if client.assign has restricted the client to other instances. A LocationFence may deny it too."""
@@ -311,6 +346,7 @@ KEY_PREFIXES: dict[type[Record], bytes] = {
     ActingGroup: b"p/acting/",
     AliveGroup: b"t/alive/",
     Client: b"a/client/",
+    Namespace: b"a/namespace/",
     BlocklistEntry: b"a/block/",
     LocationFence: b"a/fence/",
 }
@@ -338,7 +374,10 @@ def _list_field_readers(record_type: type) -> list[tuple[int, _FieldReader]]:
     return [(_FIRST_VTABLE_OFFSET + 2 * index, hint.__metadata__[0]) for index, hint in enumerate(hints)]
 
 
-_FIELD_READERS = {record_type: _list_field_readers(record_type) for record_type in (*KEY_PREFIXES, InstanceLocation)}
+_FIELD_READERS = {
+    table_type: _list_field_readers(table_type)
+    for table_type in (*KEY_PREFIXES, InstanceLocation, NamespaceGrant, Attachment)
+}
 
 
 def _decode_value(record_type: type[RecordType], value: bytes) -> RecordType:

@@ -220,6 +220,19 @@ clustermap_error clustermap_fetch_past_intervals(clustermap_client* client, cons
   });
 }
 
+clustermap_error clustermap_fetch_attachments(clustermap_client* client, uint64_t min_epoch, uint64_t* epoch,
+                                              clustermap_attachment* attachments, size_t capacity, size_t* count) {
+  return call_in_own_process(client, [&] {
+    Subscription& subscription = *client->subscription;
+    subscription.require_client();
+    subscription.run_or_restart([&] { subscription.get_namespaces().request_attachments(min_epoch); });
+    const std::optional<ClientAttachments> result = subscription.get_namespaces().find_attachments(min_epoch);
+    if (!result) return CLUSTERMAP_PENDING;
+    *epoch = result->epoch;
+    return copy_items(result->attachments, attachments, capacity, count, convert_attachment);
+  });
+}
+
 clustermap_error clustermap_boot_daemon(clustermap_client* client, const char* const* addresses, size_t address_count) {
   return call_in_own_process(client, [&] {
     std::vector<std::string> texts;
@@ -243,6 +256,10 @@ clustermap_error clustermap_set_automatic_boot(clustermap_client* client, bool i
 clustermap_error clustermap_set_serving_rule(clustermap_client* client, clustermap_serving_rule rule) {
   return change_notices(
       client, [&](auto& notices, const auto&) { notices.set_serves_by_peering(rule == CLUSTERMAP_SERVES_BY_PEERING); });
+}
+
+clustermap_error clustermap_enable_namespaces(clustermap_client* client) {
+  return change_notices(client, [](auto& notices, const auto&) { notices.enable_feature(Feature::kNamespaces); });
 }
 
 clustermap_error clustermap_get_serving_map(const clustermap_client* client, clustermap_map* map) {

@@ -227,10 +227,16 @@ clustermap_error clustermap_get_pg_mapping(const clustermap_map* map, uint32_t p
 
 clustermap_error clustermap_authorize_client(const clustermap_map* map, const clustermap_credentials* credentials,
                                              uint32_t pool_id, clustermap_access access) {
+  return clustermap_authorize_namespace(map, credentials, pool_id, "", 0, access);
+}
+
+clustermap_error clustermap_authorize_namespace(const clustermap_map* map, const clustermap_credentials* credentials,
+                                                uint32_t pool_id, const char* namespace_name, size_t name_size,
+                                                clustermap_access access) {
   return call_guarded([&] {
     const ClientCredentials client{get_text_or_empty(credentials->name), get_text_or_empty(credentials->instance_id),
                                    get_text_or_empty(credentials->public_key), get_text_or_empty(credentials->address)};
-    switch (get_stored_map(map).authorize_client(client, pool_id, static_cast<Access>(access))) {
+    switch (get_stored_map(map).authorize_namespace(client, pool_id, {namespace_name, name_size}, static_cast<Access>(access))) {
       case AccessDecision::kAllowed:
         return CLUSTERMAP_OK;
       case AccessDecision::kUnauthenticated:
@@ -239,8 +245,17 @@ clustermap_error clustermap_authorize_client(const clustermap_map* map, const cl
         return report_error(CLUSTERMAP_BLOCKLISTED,
                             "the client's address or instance is fenced, or the instance is not assigned");
       default:
-        return report_error(CLUSTERMAP_FORBIDDEN, "the client's grant does not cover this pool and access");
+        return report_error(CLUSTERMAP_FORBIDDEN, "the client's grant does not cover this pool, namespace and access");
     }
+  });
+}
+
+clustermap_error clustermap_list_attachments(const clustermap_map* map, const char* client_name,
+                                             clustermap_attachment* attachments, size_t capacity, size_t* count) {
+  static_assert(CLUSTERMAP_MAX_ATTACHMENTS == module::kMaxAttachmentCount);
+  return call_guarded([&] {
+    return copy_items(get_stored_map(map).list_attachments(get_text_or_empty(client_name)), attachments, capacity,
+                      count, convert_attachment);
   });
 }
 

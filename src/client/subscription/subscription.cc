@@ -432,6 +432,17 @@ void Subscription::request_history(const pb::HistoryQuery& query) {
   }
 }
 
+void Subscription::require_client() const {
+  if (options_.daemon_id) throw ClientError(get_name(ErrorCode::kForbidden), "only a client has attachments");
+}
+
+void Subscription::request_namespaces() {
+  if (reader_) return attachment_->request_namespaces();
+  pb::SubscriberRequest request;
+  request.set_get_namespaces(true);
+  if (direct_) direct_->get_session().send_request(std::move(request));
+}
+
 void Subscription::send_notice(const pb::DaemonNotice& notice) {
   if (reader_) return attachment_->send_notice(notice);
   pb::SubscriberRequest request;

@@ -4,6 +4,7 @@
 #include "client/past/past_map_loader.h"
 #include "client/subscription/failure_tracker.h"
 #include "client/subscription/map_source.h"
+#include "client/subscription/namespace_loader.h"
 #include "client/subscription/revocation_list.h"
 #include "client/subscription/source_state.h"
 #include "client/subscription/subscription_options.h"
@@ -75,6 +76,9 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void set_waiting(bool is_waiting);
   // The epochs of `request` must not exceed that of get_map().
   void request_past_map(const PastMaps::Request& request);
+  // Thread-safe. Throws ClientError `forbidden` for a daemon.
+  void require_client() const;
+  NamespaceLoader& get_namespaces() { return namespaces_; }
 
   // Thread-safe. Throws ClientError `forbidden` for a client.
   void require_daemon() const;
@@ -101,6 +105,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void handle_history_page(const pb::HistoryPage& page) override;
 
   void handle_revocations(const pb::Revocations& revocations) override { revocations_.update_list(revocations); }
+  void handle_namespaces(const pb::ClientNamespaces& answer) override { namespaces_.handle_answer(answer); }
   const RecordSet& get_revocations() const override { return revocations_.get_records(); }
 
   void handle_direct_map(const ClusterMap& map) override { past_maps_.record_map(map); }
@@ -134,6 +139,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   void announce_map(const ClusterMap& map);
   void update_notifications();
   void request_history(const pb::HistoryQuery& query);
+  void request_namespaces();
 
   const ClientConfig config_;
   const SubscriptionOptions options_;
@@ -150,6 +156,7 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   SourceState state_ = SourceState::kAttaching;
   EpochNumber announced_epoch_ = 0;
   PastMapLoader past_maps_;
+  NamespaceLoader namespaces_{poller_, [this] { request_namespaces(); }};
   RevocationList revocations_{cache_.get()};
   FailureTracker failures_{source_};
   EpochNumber grant_epoch_ = 0;  // That of the last refusal which has changed the sections.

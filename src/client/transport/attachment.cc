@@ -71,6 +71,12 @@ void Attachment::request_history(const pb::HistoryQuery& query) {
   send_pending_requests();
 }
 
+void Attachment::request_namespaces() {
+  pb::AttachmentRequest request;
+  request.set_get_namespaces(true);
+  if (is_connected()) std::ignore = socket_->try_send_message(request);
+}
+
 void Attachment::send_notice(const pb::DaemonNotice& notice) {
   if (!is_connected()) return;
   pb::AttachmentRequest request;
@@ -134,6 +140,7 @@ Status Attachment::handle_frame(std::string_view payload) {
   }
   if (event.has_credential()) link_.credential = event.credential();
   if (event.has_revocations()) listener_.handle_revocations(event.revocations());
+  if (event.has_namespaces()) listener_.handle_namespaces(event.namespaces());
   if (event.has_history_page()) handle_history_page(event.history_page());
   if (event.has_beacon_request()) {
     pb::DaemonNotice notice;

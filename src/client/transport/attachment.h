@@ -65,6 +65,7 @@ class AttachmentListener {
   virtual void handle_revocations(const pb::Revocations& /*revocations*/) {}
   // Answers request_history(). `page` is unverified.
   virtual void handle_history_page(const pb::HistoryPage& page) = 0;
+  virtual void handle_namespaces(const pb::ClientNamespaces& /*answer*/) {}
 };
 
 // A subscriber's connection to the agent of its host. It authenticates the agent, proves the subscriber's key, receives
@@ -93,6 +94,8 @@ class Attachment final : net::LocalSocket::Owner {
   void set_epoch_notifications(bool is_enabled);
   // The request is repeated on each new connection until it is answered.
   void request_history(const pb::HistoryQuery& query);
+  // Dropped unless the socket takes it.
+  void request_namespaces();
   // Drops `notice` while disconnected, and while the agent does not read. The sender of a feed::DaemonNotices.
   void send_notice(const pb::DaemonNotice& notice);
 

@@ -96,6 +96,7 @@ void DirectConnection::handle_disconnect(const Error& error) {
 
 void DirectConnection::handle_relay_event(const pb::RelayEvent& event) {
   if (event.has_revocations()) owner_.handle_revocations(event.revocations());
+  if (event.has_namespaces()) owner_.handle_namespaces(event.namespaces());
   if (!event.has_disconnect()) return;
   relay_epoch_ = event.disconnect().epoch();
   const SectionMask permitted_sections = event.disconnect().permitted_sections() & kPublishedSections;

@@ -23,6 +23,7 @@ class DirectConnection final : private SessionListener {
     // `relay_epoch` is that of the relay's refusal, or 0. handle_direct_change() follows.
     virtual void handle_direct_failure(const Error& error, EpochNumber relay_epoch) = 0;
     virtual void handle_history_page(const pb::HistoryPage& page) = 0;
+    virtual void handle_namespaces(const pb::ClientNamespaces& answer) = 0;
     virtual void handle_revocations(const pb::Revocations& revocations) = 0;
     virtual const RecordSet& get_revocations() const = 0;
     virtual AttachmentListener::HeldEpoch get_held_epoch() const = 0;

@@ -271,6 +271,7 @@ void Session::request_interest(InterestPtr interest) {
 }
 
 void Session::boot_daemon(std::vector<std::string> addresses) {
+  implementation_->subscriber_.get_notices().enable_feature(Feature::kNamespaces);
   implementation_->subscriber_.get_notices().request_boot(std::move(addresses));
   implementation_->expedite_notices();
 }

@@ -94,6 +94,7 @@ class Session {
   void request_interest(InterestPtr interest);
 
   // The remaining functions are for a daemon that lives only as long as its session; see feed::DaemonNotices.
+  // It serves no requests, and so boots with every feature.
   void boot_daemon(std::vector<std::string> addresses);
   void shut_down_daemon();
   // The current epoch shows this instance as up. False for any other identity.

@@ -1,3 +1,4 @@
+#include "feed/client_namespaces.h"
 #include "feed/publisher/publisher.h"
 
 #include <spdlog/spdlog.h>
@@ -106,6 +107,7 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
     claims_.add_report(downstream.identity, request.claims());
   if (request.has_get_past_epoch()) return past_epochs_.request_epoch(downstream, request.get_past_epoch());
   if (request.has_get_history()) return past_epochs_.request_history(downstream, request.get_history());
+  if (request.has_get_namespaces()) return send_namespaces(downstream);
   if (request.has_access_query()) return handle_access_query(downstream, request.access_query());
   if (request.has_set_interest()) return set_interest(downstream, request.set_interest());
   if (request.has_start_feed()) return start_feed(downstream, request.start_feed());
@@ -122,6 +124,19 @@ Status Publisher::dispatch_request(Downstream& downstream, const pb::SubscriberR
   SessionRecord& daemon = downstream.sessions.begin()->second;
   if (request.has_notice()) sessions_.forward_notice(daemon, request.notice());
   if (request.has_held_epoch()) sessions_.record_held_epoch(daemon, request.held_epoch());
+  return {};
+}
+
+// A client that does not read its answers gets no further ones, so they take no memory.
+Status Publisher::send_namespaces(Downstream& downstream) {
+  if (downstream.identity.kind != Kind::kClient)
+    return Error{ErrorCode::kForbidden, "only a client may send get_namespaces"};
+  if (!downstream.control_frames.empty()) return {};
+  auto answer = encode_client_namespaces(context_.upstream.get_state(), downstream.identity.name);
+  if (!answer) return {};
+  pb::RelayEvent event;
+  *event.mutable_namespaces() = *std::move(answer);
+  distributor_.send_frame(downstream, encode_event(event));
   return {};
 }
 

@@ -92,6 +92,7 @@ class Publisher {
   };
 
   Status dispatch_request(Downstream& downstream, const pb::SubscriberRequest& request);
+  Status send_namespaces(Downstream& downstream);
   Status handle_hello(Downstream& downstream, const pb::SubscriberRequest& request);
   void finish_admission(DownstreamId id);
   // Returns true if the upstream's verdict will finish the admission.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "module/attachments.h"
 #include "module/commands/feature.h"
 #include "module/commands/location_fence.h"
 #include "module/commands/removal_marks.h"
@@ -73,9 +74,11 @@ Status grant_client(Transaction& transaction, const Command& command) {
   if (const JsonValue* sections = command.fields.find_member("sections"))
     client.sections = compute_section_mask(*sections);
   RETURN_IF_ERROR(restrict_client_sections(command.caller, command.fields, client));
-  if (previous != nullptr && previous->is_assigned()) {
+  if (previous != nullptr && (previous->is_assigned() || previous->namespaces() != nullptr)) {
     fb::ClientT assigned = map::unpack_record(*previous);
-    client.is_assigned = true;
+    client.namespaces = std::move(assigned.namespaces);
+    client.writer_index = assigned.writer_index;
+    client.is_assigned = assigned.is_assigned;
     client.instance_ids = std::move(assigned.instance_ids);
     client.locations = std::move(assigned.locations);
   }
@@ -96,9 +99,13 @@ Status grant_client(Transaction& transaction, const Command& command) {
   return transaction.put_record(key, client);
 }
 
-// Forcing the feature disconnects the subscribers that lack it, also those outside an orchestrator's scope.
-Command restrict_force(const Command& command) {
-  return {command.fields, command.is_forced && command.caller.role != Role::kOrchestrator, command.caller};
+// The writer stays while it is assigned, so that neither a live migration's target nor another order of `instance_ids`
+// hands an exclusive namespace over. Otherwise it is the first instance.
+void update_writer_index(fb::ClientT& client, const std::vector<std::string>& previous_ids) {
+  const size_t previous_index = std::exchange(client.writer_index, 0);
+  if (previous_index >= previous_ids.size()) return;
+  const auto writer = std::ranges::find(client.instance_ids, previous_ids[previous_index]);
+  if (writer != client.instance_ids.end()) client.writer_index = writer - client.instance_ids.begin();
 }
 
 // Without `instance_ids`, permits every instance.
@@ -114,6 +121,7 @@ Status assign_client(Transaction& transaction, const Command& command) {
   }
   const std::string_view host = command.fields.get_text("host");
   if (!host.empty()) RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kLocationFences));
+  update_writer_index(*client, previous_ids);
   RETURN_IF_ERROR(update_locations(transaction, *client, previous_ids, host));
   return transaction.put_record(map::make_client_key(client->name), *client);
 }
@@ -130,6 +138,11 @@ Status revoke_client(Transaction& transaction, const Command& command) {
   mark_removal(transaction, map::make_client_key(name));
   keep_fence_owner(transaction, name);
   keep_fence_pools(transaction, name);
+  const auto* record = map::find_decoded<fb::Client>(transaction, map::make_client_key(name));
+  if (record != nullptr && record->namespaces() != nullptr) {
+    fb::ClientT client = map::unpack_record(*record);
+    RETURN_IF_ERROR(detach_namespaces(transaction, client, [](const auto&) { return true; }));
+  }
   return delete_existing_record<fb::Client>(transaction, command, map::make_client_key(name), "name", "client ", name);
 }
 
@@ -137,7 +150,9 @@ void estimate_client_fuel(const RecordReader& records, const JsonValue& fields, 
   if (fields.has_member("owner")) estimate.add_records(map::kTokenPrefix);
   if (const JsonValue* pools = fields.find_member("pools")) estimate.add_references(pools->children.size());
   if (const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(fields.get_text("name")))) {
-    estimate.add_references(flatbuffers::VectorLength(client->grants()));
+    const size_t namespace_count = flatbuffers::VectorLength(client->namespaces());
+    estimate.add_references(flatbuffers::VectorLength(client->grants()) + namespace_count);
+    if (fields.get_text("type") == "client.revoke") estimate_namespace_fuel(namespace_count, estimate);
   }
 }
 
@@ -168,7 +183,7 @@ constexpr CommandType kClientTypes[] = {
     {.name = "client.grant",
      .role = Role::kOrchestrator,
      .summary = "Set a client's keys and pools, replacing any earlier grant",
-     .details = "Its assignment remains, and so do its `sections` and `owner` unless they are given",
+     .details = "Its assignment and its namespaces remain, and so do its `sections` and `owner` unless they are given",
      .fields = kGrantFields,
      .example = R"({"name": "vm-1", "public_keys": ["11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="], )"
                 R"("pools": {"volumes": "rw"}})",
@@ -203,7 +218,7 @@ constexpr CommandType kClientTypes[] = {
     {.name = "client.revoke",
      .role = Role::kOrchestrator,
      .summary = "Delete a client",
-     .details = "Its assignment is deleted with it, and its blocklist entries remain",
+     .details = "Its assignment and its attachments are deleted with it, and its blocklist entries remain",
      .consequence = "ends the client's access to every pool",
      .fields = kClientNameFields,
      .example = R"({"name": "vm-1"})",

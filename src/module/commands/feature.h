@@ -15,4 +15,9 @@ bool is_feature_available(const Transaction& transaction, Feature feature);
 // Fails, also with `force`, while a daemon is up that booted without it.
 Status require_feature(Transaction& transaction, const Command& command, Feature feature);
 
+// Forcing the feature disconnects the subscribers that lack it, also those outside an orchestrator's scope.
+inline Command restrict_force(const Command& command) {
+  return {command.fields, command.is_forced && command.caller.role != Role::kOrchestrator, command.caller};
+}
+
 }  // namespace clustermap::module

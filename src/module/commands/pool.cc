@@ -276,6 +276,7 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
     estimate.add_unknown_records();
   if (is_update) return;
   estimate.add_records(make_grant_index_prefix(pool_id));
+  if (HostRecords::seek_key(map::make_namespace_key(pool_id, ""))) estimate.add_unknown_records();
   estimate.add_records(map::make_attribute_key(make_pool_scope(pool_id)));
 }
 

@@ -8,10 +8,10 @@ namespace clustermap::module {
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
     kBlocklistCommands, kFlagCommands, kAttributeCommands, kTokenCommands, kRelayCommands, kAgentCommands,
     kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kRetiredDiskCommands, kRemovedKeyCommands,
-    kWitnessCommands, kBackupCommands, kRackCommands, kLocationFenceCommands, kNextOnlyCommands;
+    kWitnessCommands, kBackupCommands, kRackCommands, kLocationFenceCommands, kNamespaceCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands,      &kBlocklistCommands,  &kLocationFenceCommands, &kDaemonCommands,   &kRackCommands,
+    &kClientCommands, &kNamespaceCommands,      &kBlocklistCommands,  &kLocationFenceCommands, &kDaemonCommands,   &kRackCommands,
     &kRetiredDiskCommands, &kRemovedKeyCommands, &kLivenessCommands,      &kOverrideCommands, &kPoolCommands,
     &kFlagCommands,        &kAttributeCommands,  &kTokenCommands,         &kRelayCommands,    &kAgentCommands,
     &kActingSetCommands,   &kAliveEpochCommands, &kFeatureCommands,       &kWitnessCommands,  &kBackupCommands,

@@ -50,6 +50,7 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
 Status check_no_orphans(const HostRecords& records, PoolId deleted_pool_id) {
   REQUIRE(!records.seek_key(map::make_override_prefix(deleted_pool_id)));
   REQUIRE(!records.seek_key(make_grant_index_prefix(deleted_pool_id)));
+  REQUIRE(!records.seek_key(map::make_namespace_key(deleted_pool_id, "")));
   return {};
 }
 

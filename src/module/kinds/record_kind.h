@@ -79,10 +79,10 @@ consteval RecordKind make_record_kind() {
 extern const RecordKind kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind, kClientKind, kBlocklistKind,
     kFlagKind, kAttributeKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind, kTokenKind,
     kActingGroupKind, kAliveGroupKind, kWitnessKind, kFeatureKind, kTombstoneKind, kImportKind, kPoolCleanupKind,
-    kRackKind, kLocationFenceKind;
+    kRackKind, kNamespaceKind, kLocationFenceKind;
 
 inline constexpr const RecordKind* kRecordKinds[] = {
-    &kDaemonKind,    &kClientKind, &kBlocklistKind,   &kOverrideKind,     &kPoolKind,          &kFlagKind,
+    &kDaemonKind,    &kClientKind, &kNamespaceKind, &kBlocklistKind,   &kOverrideKind,     &kPoolKind,          &kFlagKind,
     &kAttributeKind, &kMemberKind, &kRelayKind,       &kDaemonSourceKind, &kAgentKind,         &kRevocationKind,
     &kOwnerKind,     &kTokenKind,  &kActingGroupKind, &kAliveGroupKind,   &kFeatureKind,       &kWitnessKind,
     &kTombstoneKind, &kImportKind, &kRackKind,        &kPoolCleanupKind,  &kLocationFenceKind,

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+
+#include "module/fuel.h"
+#include "module/transaction.h"
+
+// Changes both copies of an attachment; see map/namespaces.h. The caller writes or deletes the record of `client`.
+namespace clustermap::module {
+
+// Adds or replaces the attachment of `client`. Returns `failed_precondition` if an exclusive namespace would have two
+// writers, and `limit_exceeded` for too many attachments.
+Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb::NamespaceGrantT& grant);
+
+// Removes the attachments of `client` that `is_selected` accepts, and deletes each namespace that has no other.
+Status detach_namespaces(Transaction& transaction, fb::ClientT& client,
+                         const std::function<bool(const fb::NamespaceGrantT&)>& is_selected);
+
+// Provides for rewriting `namespace_count` namespaces of the maximum size.
+void estimate_namespace_fuel(size_t namespace_count, FuelEstimate& estimate);
+
+}  // namespace clustermap::module
