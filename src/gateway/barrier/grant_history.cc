@@ -1,5 +1,6 @@
 #include "gateway/barrier/grant_history.h"
 
+#include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "protocol/past_epoch.h"
@@ -13,13 +14,10 @@ constexpr uint64_t kMaxReadEpochCount = 100'000;
 constexpr PoolId kAnyPool = UINT32_MAX;
 
 std::vector<PoolId> list_granted_pools(std::optional<std::string_view> value) {
-  std::vector<PoolId> ids;
-  if (!value) return ids;
+  if (!value) return {};
   const auto* client = map::decode_record<fb::Client>(*value);
   if (client == nullptr) return {kAnyPool};
-  if (client->grants() == nullptr) return ids;
-  for (const fb::Grant* grant : *client->grants()) ids.emplace_back(grant->pool_id());
-  return ids;
+  return map::list_client_pools(*client);
 }
 
 // No pool has the id 0.

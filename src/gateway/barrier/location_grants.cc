@@ -27,10 +27,10 @@ void LocationGrants::record_write(Value previous_value, Value value) {
 void LocationGrants::count_grants(Value value, int change) {
   const std::set<std::string> scopes = list_scopes(value);
   const auto* client = scopes.empty() ? nullptr : map::decode_record<fb::Client>(*value);
-  if (client == nullptr || client->grants() == nullptr) return;
-  for (const std::string& scope : scopes) {
-    for (const fb::Grant* grant : *client->grants()) {
-      const auto entry = client_counts_->try_emplace({scope, PoolId{grant->pool_id()}}).first;
+  if (client == nullptr) return;
+  for (const PoolId pool_id : map::list_client_pools(*client)) {
+    for (const std::string& scope : scopes) {
+      const auto entry = client_counts_->try_emplace({scope, pool_id}).first;
       entry->second += change;
       if (entry->second == 0) client_counts_->erase(entry);
     }

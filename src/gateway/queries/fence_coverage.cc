@@ -25,12 +25,6 @@ std::string format_host_address(std::string_view text) {
   return formatted.starts_with("127.") || formatted == "::1" ? "" : formatted;
 }
 
-bool may_write(const fb::Client& client) {
-  return client.grants() != nullptr &&
-         std::any_of(client.grants()->begin(), client.grants()->end(),
-                     [](const auto* grant) { return (grant->access() & map::kWriteAccess) != 0; });
-}
-
 }  // namespace
 
 FenceCoverage::FenceCoverage(RecordSet records, std::string scope)
@@ -76,7 +70,7 @@ void FenceCoverage::check_client(const fb::Client& client) {
   for (size_t index = 0; index < flatbuffers::VectorLength(client.instance_ids()); ++index) {
     is_located &= check_instance(client, to_view(client.instance_ids()->Get(index)));
   }
-  if (is_located || !may_write(client)) return;
+  if (is_located || !map::has_write_access(client)) return;
   if (++unlocated_count_ <= kMaxListedCount) unlocated_clients_.emplace_back(to_view(client.name()));
 }
 

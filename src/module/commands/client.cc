@@ -74,13 +74,13 @@ Status grant_client(Transaction& transaction, const Command& command) {
   if (const JsonValue* sections = command.fields.find_member("sections"))
     client.sections = compute_section_mask(*sections);
   RETURN_IF_ERROR(restrict_client_sections(command.caller, command.fields, client));
-  if (previous != nullptr && (previous->is_assigned() || previous->namespaces() != nullptr)) {
-    fb::ClientT assigned = map::unpack_record(*previous);
-    client.namespaces = std::move(assigned.namespaces);
-    client.writer_index = assigned.writer_index;
-    client.is_assigned = assigned.is_assigned;
-    client.instance_ids = std::move(assigned.instance_ids);
-    client.locations = std::move(assigned.locations);
+  if (previous != nullptr) {
+    fb::ClientT retained = map::unpack_record(*previous);
+    client.namespaces = std::move(retained.namespaces);
+    client.writer_index = retained.writer_index;
+    client.is_assigned = retained.is_assigned;
+    client.instance_ids = std::move(retained.instance_ids);
+    client.locations = std::move(retained.locations);
   }
   if (previous == nullptr) release_fence_pools(transaction, client.name);
   RETURN_IF_ERROR(assign_client_owner(transaction, command.caller, previous, client));
@@ -151,7 +151,7 @@ void estimate_client_fuel(const RecordReader& records, const JsonValue& fields, 
   if (const JsonValue* pools = fields.find_member("pools")) estimate.add_references(pools->children.size());
   if (const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(fields.get_text("name")))) {
     const size_t namespace_count = flatbuffers::VectorLength(client->namespaces());
-    estimate.add_references(flatbuffers::VectorLength(client->grants()) + namespace_count);
+    estimate.add_references(flatbuffers::VectorLength(client->grants()) + flatbuffers::VectorLength(client->locations()) + namespace_count);
     if (fields.get_text("type") == "client.revoke") estimate_namespace_fuel(namespace_count, estimate);
   }
 }

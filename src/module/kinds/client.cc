@@ -1,4 +1,5 @@
 #include "map/access.h"
+#include "map/namespaces.h"
 #include "map/pool_cleanup.h"
 #include "module/kinds/record_kind.h"
 #include "module/queries/lists.h"
@@ -22,6 +23,39 @@ std::vector<std::string_view> list_hosts(const fb::Client* client) {
   return hosts;
 }
 
+// Each attachment of `client` that is not equal in `other`, which may be null, must be in its namespace's record
+// exactly if `is_expected`.
+Status check_namespace_copies(const HostRecords& records, const fb::Client& client, const fb::Client* other,
+                              bool is_expected) {
+  if (client.namespaces() == nullptr) return {};
+  for (const fb::NamespaceGrant* grant : *client.namespaces()) {
+    const std::string_view name = to_view(grant->name());
+    if (other != nullptr && map::has_same_terms(*grant, map::find_namespace_grant(*other, grant->pool_id(), name)))
+      continue;
+    const HostRecords::ReadScope scope(records);
+    const auto* record = map::find_decoded<fb::Namespace>(records, map::make_namespace_key(grant->pool_id(), name));
+    const fb::Attachment* copy = record == nullptr ? nullptr : map::find_attachment(*record, to_view(client.name()));
+    REQUIRE(map::has_same_terms(*grant, copy) == is_expected);
+  }
+  return {};
+}
+
+Status check_namespaces(const HostRecords& records, const fb::Client& client, const fb::Client* previous) {
+  REQUIRE(client.writer_index() == 0 || client.writer_index() < flatbuffers::VectorLength(client.instance_ids()));
+  const auto get_position = [&client](size_t index) {
+    const fb::NamespaceGrant& grant = *client.namespaces()->Get(index);
+    return std::pair(grant.pool_id(), to_view(grant.name()));
+  };
+  for (size_t index = 1; index < flatbuffers::VectorLength(client.namespaces()); ++index)
+    REQUIRE(get_position(index - 1) < get_position(index));
+  if (previous != nullptr) RETURN_IF_ERROR(check_namespace_copies(records, *previous, &client, /*is_expected=*/false));
+  return check_namespace_copies(records, client, previous, /*is_expected=*/true);
+}
+
+Status check_deletion(const HostRecords& records, const fb::Client& previous) {
+  return check_namespace_copies(records, previous, nullptr, /*is_expected=*/false);
+}
+
 Status check_record(const HostRecords& records, std::string_view key, const fb::Client& client,
                     const fb::Client* previous) {
   REQUIRE(map::is_valid_name(to_view(client.name())) &&
@@ -30,9 +64,10 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   for (size_t index = 0; index < flatbuffers::VectorLength(client.locations()); ++index) {
     REQUIRE(map::is_valid_name(to_view(client.locations()->Get(index)->host())));
   }
-  if (client.grants() == nullptr) return {};
+  RETURN_IF_ERROR(check_namespaces(records, client, previous));
   PoolId previous_pool_id = 0;
-  for (const fb::Grant* grant : *client.grants()) {
+  for (size_t index = 0; index < flatbuffers::VectorLength(client.grants()); ++index) {
+    const fb::Grant* grant = client.grants()->Get(index);
     REQUIRE(grant->pool_id() > previous_pool_id);
     REQUIRE(grant->access() > 0 && grant->access() <= (map::kReadAccess | map::kWriteAccess));
     previous_pool_id = grant->pool_id();
@@ -78,7 +113,7 @@ Status read_client(const Query& query) {
 constexpr Field kClientParameters[] = {
     kLimit,
     kCursor,
-    {"pool", kName, "Only clients with a grant on this pool", kOptional},
+    {"pool", kName, "Only clients with a grant on this pool or on one of its namespaces", kOptional},
     {"host", kName, "Only clients with an instance that is assigned to this host, instead of `pool`", kOptional},
     {"prefix", kName, "Only names with this prefix", kOptional},
 };
@@ -88,7 +123,7 @@ constexpr Route kClientRoutes[] = {
     {"/v1/clients/", "Show a client", kClientNameParameters, read_client},
 };
 constexpr RecordRules<fb::Client> kClientRules{.prefix = map::kClientPrefix,
-                                               .check_record = check_record,
+                                               .check_record = check_record, .check_deletion = check_deletion,
                                                .append_index_keys = append_index_keys,
                                                .routes = kClientRoutes};
 
