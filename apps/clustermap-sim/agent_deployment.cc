@@ -52,8 +52,10 @@ class AttachedSubscriber final : public Subscriber {
     if (plan.uses_callbacks) options.on_map = [this](const ClusterMap& map) { handle_map(map); };
     subscription_.emplace(config, std::move(options));
     if (const std::optional<DaemonId> id = plan.options.daemon_id) {
-      subscription_->change_notices(
-          [&](auto& notices, const auto&) { notices.enable_feature(Feature::kNamespaces); notices.request_boot({make_daemon_address(*id)}); });
+      subscription_->change_notices([&](auto& notices, const auto&) {
+        notices.enable_feature(Feature::kNamespaces);
+        notices.request_boot({make_daemon_address(*id)});
+      });
     }
     epoll_event event{EPOLLIN, {.ptr = this}};
     check_system_call(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, subscription_->get_descriptor(), &event), "epoll_ctl");

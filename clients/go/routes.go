@@ -24,6 +24,11 @@ func (client *Client) GetClient(ctx context.Context, name string, query GetClien
 	return readJSON[GetClientResponse](ctx, client, "/v1/clients/"+escapeSegment(name), query)
 }
 
+// ListNamespaces sends GET /v1/namespaces. List namespaces with their attachments.
+func (client *Client) ListNamespaces(ctx context.Context, query ListNamespacesQuery) (*ListNamespacesResponse, error) {
+	return readJSON[ListNamespacesResponse](ctx, client, "/v1/namespaces", query)
+}
+
 // ListBlocklist sends GET /v1/blocklist. List blocklist entries.
 func (client *Client) ListBlocklist(ctx context.Context, query ListBlocklistQuery) (*ListBlocklistResponse, error) {
 	return readJSON[ListBlocklistResponse](ctx, client, "/v1/blocklist", query)

@@ -92,6 +92,12 @@ func (command AgentRemove) MarshalJSON() ([]byte, error) {
 	return encodeCommand("agent.remove", fields(command))
 }
 
+type Attachment struct {
+	Client    string `json:"client"`
+	Access    Access `json:"access"`
+	Exclusive bool   `json:"exclusive"`
+}
+
 type Attribute struct {
 	Scope string `json:"scope"`
 	Key   string `json:"key"`
@@ -357,8 +363,8 @@ func (command ClientAssign) MarshalJSON() ([]byte, error) {
 	return encodeCommand("client.assign", fields(command))
 }
 
-// Set a client's keys and pools, replacing any earlier grant. Its assignment remains, and so do its `sections`
-// and `owner` unless they are given. Needs the role orchestrator.
+// Set a client's keys and pools, replacing any earlier grant. Its assignment and its namespaces remain, and so
+// do its `sections` and `owner` unless they are given. Needs the role orchestrator.
 type ClientGrant struct {
 	// The client name.
 	Name string `json:"name"`
@@ -402,12 +408,16 @@ type ClientItem struct {
 	InstanceIDs []string `json:"instance_ids,omitempty"`
 	// Of the assigned instances that have a host.
 	Locations []InstanceLocation `json:"locations,omitempty"`
+	// Its attachments.
+	Namespaces []NamespaceGrant `json:"namespaces,omitempty"`
+	// With `namespaces`: the one assigned instance that may write to the exclusive ones.
+	WriterInstanceID *string `json:"writer_instance_id,omitempty"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
 }
 
-// Delete a client. Its assignment is deleted with it, and its blocklist entries remain. Needs the role
-// orchestrator.
+// Delete a client. Its assignment and its attachments are deleted with it, and its blocklist entries remain.
+// Needs the role orchestrator.
 type ClientRevoke struct {
 	// The client name.
 	Name      string `json:"name"`
@@ -875,6 +885,8 @@ const (
 	FeatureTombstones       Feature = "tombstones"
 	FeaturePlacementV2      Feature = "placement_v2"
 	FeatureLocationFences   Feature = "location_fences"
+	FeatureNamespaces       Feature = "namespaces"
+	FeatureInstanceKeys     Feature = "instance_keys"
 )
 
 // Admit only subscribers and relays that have a feature, so that the map may use it. Fails while a daemon is up
@@ -1414,7 +1426,7 @@ type ListClaimsQuery struct {
 }
 
 type ListClientsQuery struct {
-	// Only clients with a grant on this pool.
+	// Only clients with a grant on this pool or on one of its namespaces.
 	Pool *string `json:"pool,omitempty"`
 	// Only clients with an instance that is assigned to this host, instead of `pool`.
 	Host *string `json:"host,omitempty"`
@@ -1606,6 +1618,30 @@ type ListMembersResponse struct {
 	Stale      bool     `json:"stale"`
 	NextCursor *string  `json:"next_cursor"`
 	Items      []Member `json:"items"`
+}
+
+type ListNamespacesQuery struct {
+	// Only the namespaces of this pool.
+	Pool *string `json:"pool,omitempty"`
+	// Only the namespaces to which this client is attached.
+	Client *string `json:"client,omitempty"`
+	// Only this namespace; requires `pool` or `client`.
+	Namespace *string `json:"namespace,omitempty"`
+	Limit     *int64  `json:"limit,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor *string `json:"cursor,omitempty"`
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
+type ListNamespacesResponse struct {
+	Epoch      int64       `json:"epoch"`
+	Hash       string      `json:"hash"`
+	Stale      bool        `json:"stale"`
+	NextCursor *string     `json:"next_cursor"`
+	Items      []Namespace `json:"items"`
 }
 
 type ListOverridesQuery struct {
@@ -1826,6 +1862,70 @@ type MemberStatus struct {
 	// Of its program, such as 0.6.0.
 	Release       *string `json:"release,omitempty"`
 	OfferedModule *string `json:"offered_module"`
+}
+
+type Namespace struct {
+	Pool      string `json:"pool"`
+	PoolID    int64  `json:"pool_id"`
+	Namespace string `json:"namespace"`
+	// One of its attachments is exclusive, so it has at most one writer.
+	Exclusive bool `json:"exclusive"`
+	// Ordered by client.
+	Attachments []Attachment `json:"attachments"`
+	// The `log_index` of the record's last write.
+	Version int64 `json:"version"`
+}
+
+// Give a client access to a part of a pool, or change that access. A second writer of an exclusive namespace
+// gets `failed_precondition`. A new writer must wait for the barrier. Requires the feature `namespaces`. Needs
+// the role orchestrator.
+type NamespaceAttach struct {
+	// The pool name.
+	Pool string `json:"pool"`
+	// The part of the pool, such as a volume.
+	Namespace string `json:"namespace"`
+	// The client name.
+	Client string `json:"client"`
+	// The client's access to the namespace.
+	Access Access `json:"access"`
+	// While this attachment exists, the namespace has at most one writer (default: unchanged, or false).
+	Exclusive *bool  `json:"exclusive,omitempty"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (NamespaceAttach) isCommand() {}
+
+func (command NamespaceAttach) MarshalJSON() ([]byte, error) {
+	type fields NamespaceAttach
+	return encodeCommand("namespace.attach", fields(command))
+}
+
+// End a client's attachment to a namespace. The record of the namespace is deleted with its last attachment. Its
+// objects remain. Needs the role orchestrator.
+type NamespaceDetach struct {
+	// The pool name.
+	Pool string `json:"pool"`
+	// The part of the pool, such as a volume.
+	Namespace string `json:"namespace"`
+	// The client name.
+	Client    string `json:"client"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (NamespaceDetach) isCommand() {}
+
+func (command NamespaceDetach) MarshalJSON() ([]byte, error) {
+	type fields NamespaceDetach
+	return encodeCommand("namespace.detach", fields(command))
+}
+
+type NamespaceGrant struct {
+	Pool      string `json:"pool"`
+	Namespace string `json:"namespace"`
+	Access    Access `json:"access"`
+	Exclusive bool   `json:"exclusive"`
 }
 
 type ObjectHash string

@@ -190,7 +190,8 @@ clustermap_error clustermap_list_tombstones(const clustermap_map* map, clusterma
 clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* ids, size_t capacity, size_t* count);
 /* `scope` is "cluster", "site:NAME", "rack:NAME" or "host:NAME". */
 clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set);
-clustermap_error clustermap_has_daemon_flag(const clustermap_map* map, const char* flag, uint32_t daemon_id, bool* is_set);
+clustermap_error clustermap_has_daemon_flag(const clustermap_map* map, const char* flag, uint32_t daemon_id,
+                                            bool* is_set);
 /* `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID". The list is in key order, and sets `*count` also with
  * CLUSTERMAP_BUFFER_TOO_SMALL. */
 clustermap_error clustermap_find_attribute(const clustermap_map* map, const char* scope, const char* key,

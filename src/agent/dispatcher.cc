@@ -4,8 +4,8 @@
 
 #include "agent/filtered_access.h"
 #include "base/check.h"
-#include "feed/client_namespaces.h"
 #include "feed/access_query.h"
+#include "feed/client_namespaces.h"
 #include "map/keys.h"
 #include "protocol/revocations.h"
 

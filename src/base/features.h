@@ -24,7 +24,8 @@ enum class Feature : uint8_t {
   kInstanceKeys
 };
 inline constexpr std::array<std::string_view, 8> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment",
-                                                                  "tombstones",  "placement_v2",   "location_fences", "namespaces", "instance_keys"};
+                                                                  "tombstones",  "placement_v2",   "location_fences",
+                                                                  "namespaces",  "instance_keys"};
 
 using FeatureMask = uint64_t;
 inline constexpr FeatureMask kSupportedFeatures = (FeatureMask{1} << kFeatureNames.size()) - 1;

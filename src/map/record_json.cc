@@ -434,7 +434,8 @@ constexpr ItemField<fb::Client> kClientFields[] = {
      write_instance_ids},
     {{"locations", kList<kLocation>, "Of the assigned instances that have a host", kOptional}, write_locations},
     {{"namespaces", kList<kNamespaceGrant>, "Its attachments", kOptional}, write_namespace_grants},
-    {{"writer_instance_id", kString, "With `namespaces`: the one assigned instance that may write to the exclusive ones", kOptional},
+    {{"writer_instance_id", kString,
+      "With `namespaces`: the one assigned instance that may write to the exclusive ones", kOptional},
      write_writer_instance},
 };
 

@@ -8,7 +8,8 @@
 namespace clustermap::module {
 namespace {
 
-// The value is a Client with only the pool ids of `grants`. The record exists only while the client is absent and has fences.
+// The value is a Client with only the pool ids of `grants`. The record exists only while the client is absent and has
+// fences.
 std::string make_fence_pools_key(std::string_view client_name) {
   return concatenate_text(kFencePoolsPrefix, client_name);
 }

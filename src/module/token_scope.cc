@@ -144,7 +144,9 @@ Status check_namespace_scope(const HostRecords& records, const Caller& caller, c
       has_other_tenant = true;
     }
   }
-  if (!has_other_tenant || (grant.access == map::kReadAccess && (own_access & map::kReadAccess) != 0 && !grant.is_exclusive)) return {};
+  if (!has_other_tenant ||
+      (grant.access == map::kReadAccess && (own_access & map::kReadAccess) != 0 && !grant.is_exclusive))
+    return {};
   return make_error(kForbidden, "namespace", "namespace ", grant.name, " has a client outside the scope of token ",
                     to_view(caller.token->name()), "; use an operator token");
 }

@@ -55,6 +55,26 @@ class ClientRevoke(TypedDict):
     force: NotRequired[bool]
 
 
+class NamespaceAttach(TypedDict):
+    type: Literal["namespace.attach"]
+    pool: str
+    namespace: str
+    client: str
+    access: Access
+    exclusive: NotRequired[bool]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class NamespaceDetach(TypedDict):
+    type: Literal["namespace.detach"]
+    pool: str
+    namespace: str
+    client: str
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 class BlocklistAdd(TypedDict):
     type: Literal["blocklist.add"]
     address: NotRequired[str]
@@ -426,7 +446,16 @@ class AgentRemove(TypedDict):
     force: NotRequired[bool]
 
 
-Feature = Literal["acting_sets", "gradual_splits", "client_assignment", "tombstones", "placement_v2", "location_fences"]
+Feature = Literal[
+    "acting_sets",
+    "gradual_splits",
+    "client_assignment",
+    "tombstones",
+    "placement_v2",
+    "location_fences",
+    "namespaces",
+    "instance_keys",
+]
 
 
 class FeatureRequire(TypedDict):
@@ -449,6 +478,8 @@ Command = (
     | ClientAssign
     | ClientUnassign
     | ClientRevoke
+    | NamespaceAttach
+    | NamespaceDetach
     | BlocklistAdd
     | BlocklistRemove
     | HostFence

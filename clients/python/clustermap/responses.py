@@ -66,6 +66,13 @@ class InstanceLocation(TypedDict):
     version: int
 
 
+class NamespaceGrant(TypedDict):
+    pool: str
+    namespace: str
+    access: commands.Access
+    exclusive: bool
+
+
 class Client(TypedDict):
     name: str
     public_keys: list[str]
@@ -74,6 +81,23 @@ class Client(TypedDict):
     sections: NotRequired[list[commands.SectionName]]
     instance_ids: NotRequired[list[str]]
     locations: NotRequired[list[InstanceLocation]]
+    namespaces: NotRequired[list[NamespaceGrant]]
+    writer_instance_id: NotRequired[str]
+    version: int
+
+
+class Attachment(TypedDict):
+    client: str
+    access: commands.Access
+    exclusive: bool
+
+
+class Namespace(TypedDict):
+    pool: str
+    pool_id: int
+    namespace: str
+    exclusive: bool
+    attachments: list[Attachment]
     version: int
 
 
@@ -661,6 +685,15 @@ class ClientChange(TypedDict):
     operation: NotRequired[Literal["put", "delete"]]
     item: Client | UndecodableItem | None
     previous_item: NotRequired[Client | UndecodableItem | None]
+
+
+class NamespaceChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["namespace"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: Namespace | UndecodableItem | None
+    previous_item: NotRequired[Namespace | UndecodableItem | None]
 
 
 class BlocklistEntryChange(TypedDict):

@@ -236,7 +236,8 @@ clustermap_error clustermap_authorize_namespace(const clustermap_map* map, const
   return call_guarded([&] {
     const ClientCredentials client{get_text_or_empty(credentials->name), get_text_or_empty(credentials->instance_id),
                                    get_text_or_empty(credentials->public_key), get_text_or_empty(credentials->address)};
-    switch (get_stored_map(map).authorize_namespace(client, pool_id, {namespace_name, name_size}, static_cast<Access>(access))) {
+    switch (get_stored_map(map).authorize_namespace(client, pool_id, {namespace_name, name_size},
+                                                    static_cast<Access>(access))) {
       case AccessDecision::kAllowed:
         return CLUSTERMAP_OK;
       case AccessDecision::kUnauthenticated:

@@ -53,7 +53,8 @@ clustermap_error copy_items(const auto& items, Item* output, size_t capacity, si
 clustermap_error copy_mapping(const PgMapping& source, clustermap_pg_mapping* mapping);
 
 inline clustermap_attachment convert_attachment(const NamespaceAttachment& source) {
-  clustermap_attachment attachment{source.pool_id, static_cast<clustermap_access>(source.access), source.is_exclusive, {}};
+  clustermap_attachment attachment{
+      source.pool_id, static_cast<clustermap_access>(source.access), source.is_exclusive, {}};
   copy_text(source.namespace_name, attachment.namespace_name);
   return attachment;
 }

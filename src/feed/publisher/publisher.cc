@@ -1,4 +1,3 @@
-#include "feed/client_namespaces.h"
 #include "feed/publisher/publisher.h"
 
 #include <spdlog/spdlog.h>
@@ -6,6 +5,7 @@
 #include "base/generation.h"
 #include "base/revocation.h"
 #include "feed/access_query.h"
+#include "feed/client_namespaces.h"
 #include "feed/publisher/hello.h"
 #include "feed/publisher/rack_report.h"
 #include "feed/rack_authority.h"

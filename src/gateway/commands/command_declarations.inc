@@ -3,6 +3,7 @@ constexpr std::string_view kPriorityCommandNames[] = {
     "client.set_keys",
     "client.assign",
     "client.revoke",
+    "namespace.detach",
     "blocklist.add",
     "host.fence",
     "site.fence",

@@ -3,6 +3,7 @@
 "GET /v1/daemons/{id}",
 "GET /v1/clients",
 "GET /v1/clients/{name}",
+"GET /v1/namespaces",
 "GET /v1/blocklist",
 "GET /v1/overrides",
 "GET /v1/pools",

@@ -151,7 +151,8 @@ void estimate_client_fuel(const RecordReader& records, const JsonValue& fields, 
   if (const JsonValue* pools = fields.find_member("pools")) estimate.add_references(pools->children.size());
   if (const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(fields.get_text("name")))) {
     const size_t namespace_count = flatbuffers::VectorLength(client->namespaces());
-    estimate.add_references(flatbuffers::VectorLength(client->grants()) + flatbuffers::VectorLength(client->locations()) + namespace_count);
+    estimate.add_references(flatbuffers::VectorLength(client->grants()) +
+                            flatbuffers::VectorLength(client->locations()) + namespace_count);
     if (fields.get_text("type") == "client.revoke") estimate_namespace_fuel(namespace_count, estimate);
   }
 }

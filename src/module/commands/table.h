@@ -11,10 +11,11 @@ extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kO
     kWitnessCommands, kBackupCommands, kRackCommands, kLocationFenceCommands, kNamespaceCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
-    &kClientCommands, &kNamespaceCommands,      &kBlocklistCommands,  &kLocationFenceCommands, &kDaemonCommands,   &kRackCommands,
-    &kRetiredDiskCommands, &kRemovedKeyCommands, &kLivenessCommands,      &kOverrideCommands, &kPoolCommands,
-    &kFlagCommands,        &kAttributeCommands,  &kTokenCommands,         &kRelayCommands,    &kAgentCommands,
-    &kActingSetCommands,   &kAliveEpochCommands, &kFeatureCommands,       &kWitnessCommands,  &kBackupCommands,
+    &kClientCommands,   &kNamespaceCommands,   &kBlocklistCommands,  &kLocationFenceCommands, &kDaemonCommands,
+    &kRackCommands,     &kRetiredDiskCommands, &kRemovedKeyCommands, &kLivenessCommands,      &kOverrideCommands,
+    &kPoolCommands,     &kFlagCommands,        &kAttributeCommands,  &kTokenCommands,         &kRelayCommands,
+    &kAgentCommands,    &kActingSetCommands,   &kAliveEpochCommands, &kFeatureCommands,       &kWitnessCommands,
+    &kBackupCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

@@ -123,7 +123,8 @@ constexpr Route kClientRoutes[] = {
     {"/v1/clients/", "Show a client", kClientNameParameters, read_client},
 };
 constexpr RecordRules<fb::Client> kClientRules{.prefix = map::kClientPrefix,
-                                               .check_record = check_record, .check_deletion = check_deletion,
+                                               .check_record = check_record,
+                                               .check_deletion = check_deletion,
                                                .append_index_keys = append_index_keys,
                                                .routes = kClientRoutes};
 

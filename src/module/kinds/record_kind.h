@@ -82,10 +82,10 @@ extern const RecordKind kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind
     kRackKind, kNamespaceKind, kLocationFenceKind;
 
 inline constexpr const RecordKind* kRecordKinds[] = {
-    &kDaemonKind,    &kClientKind, &kNamespaceKind, &kBlocklistKind,   &kOverrideKind,     &kPoolKind,          &kFlagKind,
-    &kAttributeKind, &kMemberKind, &kRelayKind,       &kDaemonSourceKind, &kAgentKind,         &kRevocationKind,
-    &kOwnerKind,     &kTokenKind,  &kActingGroupKind, &kAliveGroupKind,   &kFeatureKind,       &kWitnessKind,
-    &kTombstoneKind, &kImportKind, &kRackKind,        &kPoolCleanupKind,  &kLocationFenceKind,
+    &kDaemonKind,     &kClientKind,    &kNamespaceKind, &kBlocklistKind,   &kOverrideKind,     &kPoolKind,
+    &kFlagKind,       &kAttributeKind, &kMemberKind,    &kRelayKind,       &kDaemonSourceKind, &kAgentKind,
+    &kRevocationKind, &kOwnerKind,     &kTokenKind,     &kActingGroupKind, &kAliveGroupKind,   &kFeatureKind,
+    &kWitnessKind,    &kTombstoneKind, &kImportKind,    &kRackKind,        &kPoolCleanupKind,  &kLocationFenceKind,
 };
 
 // Returns null for a key of no known kind.
