@@ -140,6 +140,17 @@ func (client *Client) ListLocationFences(ctx context.Context, query ListLocation
 	return readJSON[ListLocationFencesResponse](ctx, client, "/v1/location-fences", query)
 }
 
+// ListSnapshotCounters sends GET /v1/snapshot-counters. List the snapshot counters of pools.
+func (client *Client) ListSnapshotCounters(ctx context.Context, query ListSnapshotCountersQuery) (*ListSnapshotCountersResponse, error) {
+	return readJSON[ListSnapshotCountersResponse](ctx, client, "/v1/snapshot-counters", query)
+}
+
+// ListRemovedSnapshots sends GET /v1/removed-snapshots. List the ranges of snapshots that are removed and not
+// purged.
+func (client *Client) ListRemovedSnapshots(ctx context.Context, query ListRemovedSnapshotsQuery) (*ListRemovedSnapshotsResponse, error) {
+	return readJSON[ListRemovedSnapshotsResponse](ctx, client, "/v1/removed-snapshots", query)
+}
+
 // GetPlacement sends GET /v1/placement. Locate a PG or an object.
 func (client *Client) GetPlacement(ctx context.Context, query GetPlacementQuery) (*Placement, error) {
 	return readJSON[Placement](ctx, client, "/v1/placement", query)

@@ -108,7 +108,8 @@ type Attribute struct {
 
 // Delete an attribute. Needs the role operator.
 type AttributeRemove struct {
-	// What it belongs to: `cluster`, `pool:NAME`, `host:NAME` or `daemon:ID`.
+	// What it belongs to: `cluster`, `pool:NAME`, `device_class:NAME`, `site:NAME`, `rack:NAME`, `host:NAME` or
+	// `daemon:ID`.
 	Scope string `json:"scope"`
 	// The attribute's name.
 	Key       string `json:"key"`
@@ -123,10 +124,12 @@ func (command AttributeRemove) MarshalJSON() ([]byte, error) {
 	return encodeCommand("attribute.remove", fields(command))
 }
 
-// Set an attribute of the cluster, a pool, a host or a daemon. A scope has at most 256, which are deleted with
-// it. Needs the role operator.
+// Set an attribute of the cluster, a pool, a device class, a site, a rack, a host or a daemon. A scope has at
+// most 256, which are deleted with it. A daemon [inherits](snapshots-and-attributes.md#inherited-attributes)
+// those of its scopes. Needs the role operator.
 type AttributeSet struct {
-	// What it belongs to: `cluster`, `pool:NAME`, `host:NAME` or `daemon:ID`.
+	// What it belongs to: `cluster`, `pool:NAME`, `device_class:NAME`, `site:NAME`, `rack:NAME`, `host:NAME` or
+	// `daemon:ID`.
 	Scope string `json:"scope"`
 	// The attribute's name.
 	Key string `json:"key"`
@@ -1355,9 +1358,11 @@ type ListAgentsResponse struct {
 }
 
 type ListAttributesQuery struct {
-	// `cluster`, `pool:NAME`, `host:NAME` or `daemon:ID`.
+	// `cluster`, `pool:NAME`, `device_class:NAME`, `site:NAME`, `rack:NAME`, `host:NAME` or `daemon:ID`.
 	Scope *string `json:"scope,omitempty"`
-	// With `scope`: only keys with this prefix.
+	// Only those in effect for this daemon, each with the scope that it is inherited from.
+	Daemon *int64 `json:"daemon,omitempty"`
+	// With `scope` or `daemon`: only keys with this prefix.
 	Prefix *string `json:"prefix,omitempty"`
 	Limit  *int64  `json:"limit,omitempty"`
 	// The next_cursor of the previous page.
@@ -1720,6 +1725,28 @@ type ListRelaysResponse struct {
 	Items      []Relay `json:"items"`
 }
 
+type ListRemovedSnapshotsQuery struct {
+	// Only this pool.
+	Pool *string `json:"pool,omitempty"`
+	// With `pool`: only the range that contains this id.
+	ID    *int64 `json:"id,omitempty"`
+	Limit *int64 `json:"limit,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor *string `json:"cursor,omitempty"`
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
+type ListRemovedSnapshotsResponse struct {
+	Epoch      int64                  `json:"epoch"`
+	Hash       string                 `json:"hash"`
+	Stale      bool                   `json:"stale"`
+	NextCursor *string                `json:"next_cursor"`
+	Items      []RemovedSnapshotRange `json:"items"`
+}
+
 type ListRevocationsQuery struct {
 	Limit *int64 `json:"limit,omitempty"`
 	// The next_cursor of the previous page.
@@ -1744,6 +1771,26 @@ type ListSessionsQuery struct {
 	Consistency *string `json:"consistency,omitempty"`
 	// Fail with 503 if the member has not reached this epoch.
 	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
+type ListSnapshotCountersQuery struct {
+	// Only this pool.
+	Pool  *string `json:"pool,omitempty"`
+	Limit *int64  `json:"limit,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor *string `json:"cursor,omitempty"`
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
+type ListSnapshotCountersResponse struct {
+	Epoch      int64             `json:"epoch"`
+	Hash       string            `json:"hash"`
+	Stale      bool              `json:"stale"`
+	NextCursor *string           `json:"next_cursor"`
+	Items      []SnapshotCounter `json:"items"`
 }
 
 type ListTokensQuery struct {
@@ -2104,7 +2151,7 @@ func (command PoolCreate) MarshalJSON() ([]byte, error) {
 	return encodeCommand("pool.create", fields(command))
 }
 
-// Delete a pool, its overrides, its attributes and its grants. The clients remain. If there are thousands of
+// Delete a pool, its overrides, attributes, snapshots and grants. The clients remain. If there are thousands of
 // overrides or grants, the controller deletes the rest afterwards. Needs the role admin.
 type PoolDelete struct {
 	// The pool name.
@@ -2335,6 +2382,15 @@ type RemoveMemberBody struct {
 	Force *bool `json:"force,omitempty"`
 }
 
+type RemovedSnapshotRange struct {
+	Pool    string `json:"pool"`
+	FirstID int64  `json:"first_id"`
+	// Inclusive.
+	LastID int64 `json:"last_id"`
+	// The `log_index` of the record's last write.
+	Version int64 `json:"version"`
+}
+
 type RequiredFeature struct {
 	Feature string `json:"feature"`
 	// The `log_index` of the record's last write.
@@ -2529,6 +2585,74 @@ func (SiteUnfence) isCommand() {}
 func (command SiteUnfence) MarshalJSON() ([]byte, error) {
 	type fields SiteUnfence
 	return encodeCommand("site.unfence", fields(command))
+}
+
+// Allocate the next snapshot id of a pool. The result has it in `snapshot_ids`. For all three commands,
+// `if_version` is that of the pool's [counter](snapshots-and-attributes.md). Needs the role orchestrator.
+type SnapshotAllocate struct {
+	// The pool name.
+	Pool string `json:"pool"`
+	// Skip the ids below this one, which the pool has used in another system.
+	MinID     *int64 `json:"min_id,omitempty"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (SnapshotAllocate) isCommand() {}
+
+func (command SnapshotAllocate) MarshalJSON() ([]byte, error) {
+	type fields SnapshotAllocate
+	return encodeCommand("snapshot.allocate", fields(command))
+}
+
+type SnapshotCounter struct {
+	Pool string `json:"pool"`
+	// No higher id has been allocated.
+	LastID int64 `json:"last_id"`
+	// The `log_index` of the latest removal.
+	RemovalVersion int64 `json:"removal_version"`
+	// The highest `version` of a purged range.
+	PurgedVersion     int64 `json:"purged_version"`
+	RemovedRangeCount int64 `json:"removed_range_count"`
+	// The `log_index` of the record's last write.
+	Version int64 `json:"version"`
+}
+
+// Delete the ranges of removed snapshots that every daemon has trimmed. Needs the role operator.
+type SnapshotPurge struct {
+	// The pool name.
+	Pool string `json:"pool"`
+	// The `removal_version` through which every daemon has trimmed.
+	ThroughVersion int64  `json:"through_version"`
+	IfVersion      *int64 `json:"if_version,omitempty"`
+	Force          *bool  `json:"force,omitempty"`
+}
+
+func (SnapshotPurge) isCommand() {}
+
+func (command SnapshotPurge) MarshalJSON() ([]byte, error) {
+	type fields SnapshotPurge
+	return encodeCommand("snapshot.purge", fields(command))
+}
+
+// Tell the daemons to trim a snapshot, or a range of them. An id that is already removed changes nothing. Needs
+// the role orchestrator.
+type SnapshotRemove struct {
+	// The pool name.
+	Pool string `json:"pool"`
+	// The snapshot id.
+	ID int64 `json:"id"`
+	// Remove every id from `id` to this one.
+	LastID    *int64 `json:"last_id,omitempty"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (SnapshotRemove) isCommand() {}
+
+func (command SnapshotRemove) MarshalJSON() ([]byte, error) {
+	type fields SnapshotRemove
+	return encodeCommand("snapshot.remove", fields(command))
 }
 
 type Stage string

@@ -141,8 +141,9 @@ class ClusterMap {
   bool has_flag(std::string_view flag, std::string_view scope = "cluster") const;
   // Whether `flag` is set for the cluster, or for the host, rack or site of the daemon. False for an unknown daemon.
   bool has_daemon_flag(std::string_view flag, DaemonId daemon_id) const;
-  // `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID"; any other throws `invalid_argument`. The list is in
-  // key order. These need the topology section, and for a pool also the pools section.
+  // `scope` is "cluster", "pool:NAME", "device_class:NAME", "site:NAME", "rack:NAME", "host:NAME" or "daemon:ID"; any
+  // other throws `invalid_argument`. The list is in key order. These need the topology section, and for a pool also the
+  // pools section. attributes.h has the inherited lookup.
   std::optional<Attribute> find_attribute(std::string_view scope, std::string_view key) const;
   std::vector<Attribute> list_attributes(std::string_view scope) const;
 

@@ -192,8 +192,8 @@ clustermap_error clustermap_list_pool_ids(const clustermap_map* map, uint32_t* i
 clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag, const char* scope, bool* is_set);
 clustermap_error clustermap_has_daemon_flag(const clustermap_map* map, const char* flag, uint32_t daemon_id,
                                             bool* is_set);
-/* `scope` is "cluster", "pool:NAME", "host:NAME" or "daemon:ID". The list is in key order, and sets `*count` also with
- * CLUSTERMAP_BUFFER_TOO_SMALL. */
+/* `scope` is "cluster", "pool:NAME", "device_class:NAME", "site:NAME", "rack:NAME", "host:NAME" or "daemon:ID". The
+ * list is in key order, and sets `*count` also with CLUSTERMAP_BUFFER_TOO_SMALL. */
 clustermap_error clustermap_find_attribute(const clustermap_map* map, const char* scope, const char* key,
                                            clustermap_attribute* attribute);
 clustermap_error clustermap_list_attributes(const clustermap_map* map, const char* scope,
@@ -243,6 +243,52 @@ clustermap_error clustermap_visit_records(const clustermap_map* map, const char*
  * `previous_map` directly, and any record may differ. */
 clustermap_error clustermap_visit_changes(const clustermap_map* previous_map, const clustermap_map* map,
                                           clustermap_record_visitor visitor, void* context);
+
+/* Inherited attributes and snapshots, as in attributes.h and snapshots.h. Each list sets `*count` also with
+ * CLUSTERMAP_BUFFER_TOO_SMALL. A `previous_map` of NULL stands for the empty map. */
+
+typedef struct clustermap_effective_attribute {
+  clustermap_attribute attribute;
+  const char* scope; /* Where the value is set, such as "rack:r1". */
+} clustermap_effective_attribute;
+
+/* The pointers are valid while both maps are. Those of an absent attribute are NULL. */
+typedef struct clustermap_attribute_change {
+  const char* key;
+  clustermap_effective_attribute previous;
+  clustermap_effective_attribute current;
+} clustermap_attribute_change;
+
+typedef struct clustermap_snapshot_counter {
+  uint64_t last_id;
+  uint64_t removal_version;
+  uint64_t purged_version;
+} clustermap_snapshot_counter;
+
+typedef struct clustermap_snapshot_range {
+  uint32_t pool_id;
+  uint64_t first_id;
+  uint64_t last_id; /* Inclusive. */
+  uint64_t version;
+} clustermap_snapshot_range;
+
+clustermap_error clustermap_find_effective_attribute(const clustermap_map* map, uint32_t daemon_id, const char* key,
+                                                     clustermap_effective_attribute* attribute);
+clustermap_error clustermap_list_effective_attributes(const clustermap_map* map, uint32_t daemon_id,
+                                                      clustermap_effective_attribute* attributes, size_t capacity,
+                                                      size_t* count);
+clustermap_error clustermap_list_attribute_changes(const clustermap_map* previous_map, const clustermap_map* map,
+                                                   uint32_t daemon_id, clustermap_attribute_change* changes,
+                                                   size_t capacity, size_t* count);
+clustermap_error clustermap_get_snapshot_counter(const clustermap_map* map, uint32_t pool_id,
+                                                 clustermap_snapshot_counter* counter);
+clustermap_error clustermap_is_snapshot_removed(const clustermap_map* map, uint32_t pool_id, uint64_t snapshot_id,
+                                                bool* is_removed);
+clustermap_error clustermap_list_removed_snapshots(const clustermap_map* map, uint32_t pool_id,
+                                                   clustermap_snapshot_range* ranges, size_t capacity, size_t* count);
+clustermap_error clustermap_list_newly_removed_snapshots(const clustermap_map* previous_map, const clustermap_map* map,
+                                                         clustermap_snapshot_range* ranges, size_t capacity,
+                                                         size_t* count);
 
 /* A daemon's PGs and a PG's intervals. pg_history.h defines the terms. */
 

@@ -4,7 +4,7 @@
 
 #include "base/encoding.h"
 #include "client/index/attribute_records.h"
-#include "client/index/map_state.h"
+#include "client/index/map_records.h"
 #include "map/access.h"
 #include "map/alive_epochs.h"
 #include "map/attributes.h"
@@ -22,25 +22,7 @@ namespace {
 static_assert(static_cast<uint32_t>(Access::kRead) == map::kReadAccess);
 static_assert(static_cast<uint32_t>(Access::kWrite) == map::kWriteAccess);
 
-const RecordSet& require_section(const ClusterMap::State& state, Section section) {
-  constexpr std::array<const char*, kPublishedSectionCount> kNames = {"topology", "pools", "access"};
-  if ((state.contents.sections & to_mask(section)) == 0) {
-    throw ClientError("missing_section",
-                      fmt::format("this call needs the {} section, which ClientOptions::sections omits",
-                                  kNames[static_cast<size_t>(section)]));
-  }
-  return state.contents.records;
-}
-
-// Returns nullptr if the record is absent.
-template <typename Table>
-const Table* find_table(const ClusterMap::State& state, std::string_view key) {
-  const auto value = require_section(state, get_section(key)).find_record(key);
-  if (!value) return nullptr;
-  const auto* table = map::decode_record<Table>(*value);
-  if (table == nullptr) throw ClientError("malformed_record", fmt::format("record {} is malformed", key));
-  return table;
-}
+using client::find_table, client::require_section;
 
 template <typename Table, typename Info>
 std::vector<Info> list_records(const ClusterMap::State& state, std::string_view prefix, Info (*convert)(const Table&)) {
@@ -120,7 +102,7 @@ Attribute convert_attribute(const fb::Attribute* attribute) {
 // Returns nullopt for an unknown pool.
 std::optional<std::string> make_attribute_prefix(const ClusterMap& cluster_map, std::string_view scope_text) {
   auto scope = map::parse_attribute_scope(scope_text);
-  if (!scope) throw ClientError("invalid_argument", "scope must be cluster, pool:NAME, host:NAME or daemon:ID");
+  if (!scope) throw ClientError("invalid_argument", fmt::format("scope must be {}", map::kAttributeScopeSyntax));
   if (scope->kind == map::AttributeScope::Kind::kPool) {
     const std::optional<PoolInfo> pool = cluster_map.find_pool(scope->name);
     if (!pool) return std::nullopt;

@@ -15,6 +15,7 @@
 #include "map/pool_cleanup.h"
 #include "map/racks.h"
 #include "map/record_codec.h"
+#include "map/snapshots.h"
 #include "map/token_hash.h"
 #include "map/tombstones.h"
 #include "map/witnesses.h"
@@ -253,6 +254,22 @@ constexpr ValueType kShardDaemon{.kind = ValueType::Kind::kInteger};
 
 constexpr ItemField<fb::PoolCleanup> kPoolCleanupFields[] = {{{"pool", kString}, write_pool_name}};
 
+constexpr ItemField<fb::SnapshotCounter> kSnapshotCounterFields[] = {
+    {{"pool", kString}, write_pool_name},
+    {{"last_id", kUnsigned, "No higher id has been allocated"}, write_member<&fb::SnapshotCounter::last_id>},
+    {{"removal_version", kUnsigned, "The `log_index` of the latest removal"},
+     write_member<&fb::SnapshotCounter::removal_version>},
+    {{"purged_version", kUnsigned, "The highest `version` of a purged range"},
+     write_member<&fb::SnapshotCounter::purged_version>},
+    {{"removed_range_count", kInteger32}, write_member<&fb::SnapshotCounter::removed_range_count>},
+};
+
+constexpr ItemField<fb::RemovedSnapshotRange> kRemovedSnapshotFields[] = {
+    {{"pool", kString}, write_pool_name},
+    {{"first_id", kUnsigned}, write_member<&fb::RemovedSnapshotRange::first_id>},
+    {{"last_id", kUnsigned, "Inclusive"}, write_member<&fb::RemovedSnapshotRange::last_id>},
+};
+
 void write_override_daemons(FieldWriter& writer, const fb::Override& entry) {
   writer.write_list(entry.daemons(), [](uint32_t id) { return id == kNoDaemon ? -1 : int64_t{id}; });
 }
@@ -490,6 +507,10 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::Override, kOverrideFields>(kOverridePrefix, "override", "Override"),
     make_item_type<fb::Pool, kPoolFields>(kPoolPrefix, "pool", "Pool"),
     make_item_type<fb::PoolCleanup, kPoolCleanupFields>(kPoolCleanupPrefix, "pool_cleanup", "PoolCleanup"),
+    make_item_type<fb::SnapshotCounter, kSnapshotCounterFields>(kSnapshotCounterPrefix, "snapshot_counter",
+                                                                "SnapshotCounter"),
+    make_item_type<fb::RemovedSnapshotRange, kRemovedSnapshotFields>(kRemovedSnapshotPrefix, "removed_snapshot",
+                                                                     "RemovedSnapshotRange"),
     make_item_type<fb::ActingGroup, kActingGroupFields>(kActingGroupPrefix, "acting_group", "ActingGroup"),
     make_item_type<fb::AliveGroup, kAliveGroupFields>(kAliveGroupPrefix, "alive_group", "AliveGroup"),
     make_item_type<fb::WitnessSet, kWitnessSetFields>(kWitnessPrefix, "witness_set", "WitnessSet"),

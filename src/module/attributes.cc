@@ -1,12 +1,13 @@
 #include "module/attributes.h"
 
 #include "module/indexes.h"
+#include "module/spelling.h"
 
 namespace clustermap::module {
 
 Status validate_attribute_scope(JsonValue& value) {
   if (map::parse_attribute_scope(value.text)) return {};
-  return make_value_error("cluster, pool:NAME, host:NAME or daemon:ID");
+  return make_value_error(map::kAttributeScopeSyntax);
 }
 
 bool has_scope(const RecordReader& records, const map::AttributeScope& scope) {
@@ -17,6 +18,12 @@ bool has_scope(const RecordReader& records, const map::AttributeScope& scope) {
       return find_host_daemon(records, scope.name) != nullptr;
     case map::AttributeScope::Kind::kDaemon:
       return records.find_record(map::make_daemon_key(scope.id)).has_value();
+    case map::AttributeScope::Kind::kRack:
+      return is_name_in_use("rack", scope.name);
+    case map::AttributeScope::Kind::kSite:
+      return is_name_in_use("site", scope.name);
+    case map::AttributeScope::Kind::kDeviceClass:
+      return is_name_in_use("device_class", scope.name);
     default:
       return true;
   }
@@ -42,8 +49,10 @@ Status delete_orphaned_attributes(Transaction& transaction, const map::Attribute
 void estimate_daemon_attribute_fuel(const RecordReader& records, DaemonId id, FuelEstimate& estimate) {
   estimate.add_records(map::make_attribute_key(make_daemon_scope(id)));
   if (estimate.is_saturated()) return;
-  if (const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id))) {
-    estimate.add_records(map::make_attribute_key(make_host_scope(map::to_view(daemon->host()))));
+  const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+  if (daemon == nullptr) return;
+  for (const map::AttributeScope& scope : map::list_inherited_scopes(*daemon)) {
+    if (!scope.name.empty()) estimate.add_records(map::make_attribute_key(scope));
   }
 }
 

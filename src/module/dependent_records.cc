@@ -33,7 +33,10 @@ bool has_flag_scope(std::string_view scope) {
 }
 
 Status delete_vacated_scopes(Transaction& transaction, const fb::DaemonT& previous) {
-  RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_host_scope(previous.host)));
+  using enum map::AttributeScope::Kind;
+  const map::AttributeScope scopes[] = {
+      {kHost, previous.host}, {kRack, previous.rack}, {kSite, previous.site}, {kDeviceClass, previous.device_class}};
+  for (const map::AttributeScope& scope : scopes) RETURN_IF_ERROR(delete_orphaned_attributes(transaction, scope));
   if (!HostRecords::seek_key(map::kFlagPrefix)) return {};
   RETURN_IF_ERROR(delete_orphaned_flags(transaction, concatenate_text("host:", previous.host)));
   RETURN_IF_ERROR(delete_orphaned_flags(transaction, concatenate_text("rack:", previous.rack)));

@@ -10,7 +10,8 @@ namespace clustermap::module {
 // True if `scope`, as in a flag, is the cluster, or a host, a rack or a site that has a daemon.
 bool has_flag_scope(std::string_view scope);
 
-// Deletes the attributes and flags of the host, the rack and the site of `previous`, for each that has no daemon.
+// Deletes the attributes and flags of the host, the rack, the site and the device class of `previous`, for each that
+// has no daemon.
 Status delete_vacated_scopes(Transaction& transaction, const fb::DaemonT& previous);
 void estimate_flag_fuel(FuelEstimate& estimate);
 

@@ -2,6 +2,7 @@
 
 #include "map/placement.h"
 #include "map/pool_cleanup.h"
+#include "map/snapshots.h"
 #include "module/attachments.h"
 #include "module/errors.h"
 #include "module/indexes.h"
@@ -53,6 +54,17 @@ Status revoke_grant(Transaction& transaction, std::string_view client_key, PoolI
   return transaction.put_record(client_key, client);
 }
 
+// Deletes as many as the request has room for.
+Status delete_removed_snapshots(Transaction& transaction, PoolId pool_id) {
+  Status status;
+  transaction.scan_records(map::make_removed_snapshot_prefix(pool_id), {}, [&](std::string_view key, std::string_view) {
+    if (!has_cleanup_room(transaction)) return false;
+    status = transaction.delete_record(key);
+    return static_cast<bool>(status);
+  });
+  return status;
+}
+
 }  // namespace
 
 Status revoke_grants(Transaction& transaction, PoolId pool_id) {
@@ -75,6 +87,9 @@ Status clean_up_pool(Transaction& transaction, PoolId pool_id, uint32_t first_pg
   if (pool == nullptr) {
     if (has_cleanup_room(transaction)) RETURN_IF_ERROR(revoke_grants(transaction, pool_id));
     if (transaction.seek_key(make_grant_index_prefix(pool_id))) return schedule_cleanup(transaction, pool_id, 0);
+    RETURN_IF_ERROR(delete_removed_snapshots(transaction, pool_id));
+    if (transaction.seek_key(map::make_removed_snapshot_prefix(pool_id)))
+      return schedule_cleanup(transaction, pool_id, 0);
   }
   Status status;
   std::optional<uint32_t> next_pg;

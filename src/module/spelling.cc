@@ -30,9 +30,13 @@ void append_spelling_keys(std::vector<std::string>& keys, const fb::Daemon& daem
   }
 }
 
+bool is_name_in_use(std::string_view kind, std::string_view name) {
+  return HostRecords::seek_key(concatenate_text(make_spelling_prefix(kind, name), name, "/")).has_value();
+}
+
 std::optional<std::string> find_other_spelling(std::string_view kind, std::string_view name) {
+  if (is_name_in_use(kind, name)) return std::nullopt;
   const std::string prefix = make_spelling_prefix(kind, name);
-  if (HostRecords::seek_key(concatenate_text(prefix, name, "/"))) return std::nullopt;
   const auto key = HostRecords::seek_key(prefix);
   if (!key) return std::nullopt;
   return key->substr(prefix.size(), key->rfind('/') - prefix.size());

@@ -72,6 +72,20 @@ Status check_agent_is_new(const RecordReader& records, const JsonValue& fields) 
                     " has an agent, and replacing its key or rack requires the role admin");
 }
 
+// The map does not know whose snapshot an id is, so a token for some clients cannot remove or skip any.
+Status check_snapshot_scope(const RecordReader& records, const fb::Token& token, std::string_view type_name,
+                            const JsonValue& fields) {
+  const fb::Pool* pool = find_pool(records, fields.get_text("pool"));
+  if (pool != nullptr && !is_pool_in_scope(token, pool->id())) {
+    return make_error(kForbidden, "pool", "pool ", to_view(pool->name()), " is not among the pools of token ",
+                      to_view(token.name()));
+  }
+  if (to_view(token.client_prefix()).empty() || (type_name == "snapshot.allocate" && !fields.has_member("min_id")))
+    return {};
+  return make_error(kForbidden, "", "token ", to_view(token.name()), " is limited to some clients, and this ",
+                    type_name, " can concern the snapshots of others; use a token without a client_prefix");
+}
+
 }  // namespace
 
 bool is_pool_in_scope(const fb::Token& token, PoolId pool_id) {
@@ -84,6 +98,7 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
   if (caller.role == Role::kEnroller) return check_agent_is_new(records, fields);
   if (caller.role != Role::kOrchestrator) return {};
   const fb::Token& token = *caller.token;
+  if (type_name.starts_with("snapshot.")) return check_snapshot_scope(records, token, type_name, fields);
   const std::string_view prefix = to_view(token.client_prefix());
   const std::string_view field = type_name.starts_with("client.") ? "name" : "client";
   const std::string_view name = fields.get_text(field);

@@ -57,6 +57,8 @@ class Transaction : public HostRecords {
   // See base/evidence.h. The handlers add the preconditions.
   abi::Claims preconditions;
   std::string_view evidence;
+  // Those that the request has allocated, in the order of its commands.
+  std::vector<uint64_t> snapshot_ids;
   // See module/instance_fences.h. By client, a lower bound of the keys of its fences, or nullopt if it has none.
   std::map<std::string, std::optional<std::string>, std::less<>> fence_key_bounds;
 

@@ -7,6 +7,7 @@
 #include "map/copies.h"
 #include "map/keys.h"
 #include "map/revocation_record.h"
+#include "map/snapshots.h"
 #include "map/token_hash.h"
 #include "map/tombstones.h"
 #include "module/indexes.h"
@@ -52,6 +53,11 @@ Counters read_counters(const State& state) {
   visit_records<fb::Member>(state.records, map::kMemberPrefix, [&](std::string_view, const fb::Member& member) {
     counters.command_index = std::max<uint64_t>(counters.command_index, member.version());
   });
+  // The snapshot ids continue from the first command index, which a batch of allocations can overtake.
+  visit_records<fb::SnapshotCounter>(
+      state.records, map::kSnapshotCounterPrefix, [&](std::string_view, const fb::SnapshotCounter& counter) {
+        counters.command_index = std::max<uint64_t>(counters.command_index, counter.last_id());
+      });
   return counters;
 }
 
@@ -246,6 +252,22 @@ void skip_pool_ids(Plan& plan) {
   plan.records.put_record(module::kTotalsKey, map::encode_record(totals));
 }
 
+// snapshot.allocate returns no id above both its command's index and the clock, and the first index exceeds those.
+void skip_snapshot_ids(Plan& plan) {
+  const uint64_t first_index = plan.counters.command_index;
+  const auto skip_ids = [&](std::string_view key, fb::SnapshotCounterT counter) {
+    counter.version = first_index;
+    counter.last_id = std::max(counter.last_id, first_index);
+    plan.records.put_record(key, map::encode_record(counter));
+  };
+  const auto skip_stored_ids = [&](std::string_view key, const fb::SnapshotCounter& counter) {
+    skip_ids(key, map::unpack_record(counter));
+  };
+  if (!plan.records.find_record(map::kInitialSnapshotCounterKey)) skip_ids(map::kInitialSnapshotCounterKey, {});
+  visit_records<fb::SnapshotCounter>(plan.records, map::kInitialSnapshotCounterKey, skip_stored_ids);
+  visit_records<fb::SnapshotCounter>(plan.records, map::kSnapshotCounterPrefix, skip_stored_ids);
+}
+
 // Returns the part of a declaration of loss that covers only the boots before that of `up_from_epoch`.
 EpochNumber limit_lost_epoch(EpochNumber lost_epoch, EpochNumber up_from_epoch) {
   return std::min<uint64_t>(lost_epoch, std::max<uint64_t>(up_from_epoch, 1) - 1);
@@ -330,6 +352,7 @@ Result<Plan> plan_restore(const Evidence& evidence, const Decisions& decisions, 
   add_revocations(plan, revocations);
   register_owners(plan, replace_tokens(plan, environment.admin_token_sha256));
   skip_pool_ids(plan);
+  skip_snapshot_ids(plan);
   assume_hidden_boots(plan);
   start_restoring(plan);
   return plan;

@@ -111,8 +111,26 @@ class Client(Transport):
     def list_flags(self) -> Page[responses.Flag]:
         return cast(Page[responses.Flag], self.read_list("/v1/flags"))
 
-    def list_attributes(self, scope: str | None = None, *, prefix: str | None = None) -> Page[responses.Attribute]:
-        return cast(Page[responses.Attribute], self.read_list("/v1/attributes", {"scope": scope, "prefix": prefix}))
+    def list_attributes(
+        self, scope: str | None = None, *, prefix: str | None = None, daemon: int | None = None
+    ) -> Page[responses.Attribute]:
+        """With `daemon`, lists those in effect for it, each with the scope that it is inherited from."""
+        parameters = {"scope": scope, "prefix": prefix, "daemon": daemon}
+        return cast(Page[responses.Attribute], self.read_list("/v1/attributes", parameters))
+
+    def allocate_snapshot_id(self, pool: str, request_id: str | None = None, *, min_id: int | None = None) -> int:
+        """A repetition with the same `request_id` returns the same id."""
+        command = {"type": "snapshot.allocate", "pool": pool} | ({} if min_id is None else {"min_id": min_id})
+        return self.submit_command(cast(Command, command), request_id)["snapshot_ids"][0]
+
+    def list_snapshot_counters(self, pool: str | None = None) -> Page[responses.SnapshotCounter]:
+        return cast(Page[responses.SnapshotCounter], self.read_list("/v1/snapshot-counters", {"pool": pool}))
+
+    def list_removed_snapshots(
+        self, pool: str | None = None, *, snapshot_id: int | None = None, limit: int | None = None
+    ) -> Page[responses.RemovedSnapshotRange]:
+        parameters = {"pool": pool, "id": snapshot_id}
+        return cast(Page[responses.RemovedSnapshotRange], self.read_list("/v1/removed-snapshots", parameters, limit))
 
     def list_tokens(self) -> Page[responses.Token]:
         return cast(Page[responses.Token], self.read_list("/v1/tokens"))

@@ -472,6 +472,31 @@ class BackupRecord(TypedDict):
     force: NotRequired[bool]
 
 
+class SnapshotAllocate(TypedDict):
+    type: Literal["snapshot.allocate"]
+    pool: str
+    min_id: NotRequired[int]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class SnapshotRemove(TypedDict):
+    type: Literal["snapshot.remove"]
+    pool: str
+    id: int
+    last_id: NotRequired[int]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class SnapshotPurge(TypedDict):
+    type: Literal["snapshot.purge"]
+    pool: str
+    through_version: int
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 Command = (
     ClientGrant
     | ClientSetKeys
@@ -522,6 +547,9 @@ Command = (
     | AgentRemove
     | FeatureRequire
     | BackupRecord
+    | SnapshotAllocate
+    | SnapshotRemove
+    | SnapshotPurge
 )
 
 

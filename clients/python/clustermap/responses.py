@@ -264,6 +264,22 @@ class LocationFence(TypedDict):
     version: int
 
 
+class SnapshotCounter(TypedDict):
+    pool: str
+    last_id: int
+    removal_version: int
+    purged_version: int
+    removed_range_count: int
+    version: int
+
+
+class RemovedSnapshotRange(TypedDict):
+    pool: str
+    first_id: int
+    last_id: int
+    version: int
+
+
 Stage = Literal["validate", "dry_run", "apply", "query", "check_map"]
 
 
@@ -847,3 +863,21 @@ class LocationFenceChange(TypedDict):
     operation: NotRequired[Literal["put", "delete"]]
     item: LocationFence | UndecodableItem | None
     previous_item: NotRequired[LocationFence | UndecodableItem | None]
+
+
+class SnapshotCounterChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["snapshot_counter"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: SnapshotCounter | UndecodableItem | None
+    previous_item: NotRequired[SnapshotCounter | UndecodableItem | None]
+
+
+class RemovedSnapshotRangeChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["removed_snapshot"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: RemovedSnapshotRange | UndecodableItem | None
+    previous_item: NotRequired[RemovedSnapshotRange | UndecodableItem | None]

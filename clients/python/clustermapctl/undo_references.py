@@ -7,14 +7,15 @@ from clustermapctl import epochs
 from clustermapctl.record_names import format_changed_name, format_record_name
 
 _SCOPED_WRITE_TYPES = ("attribute.set", "flag.set", "maintenance.enter")
+_TOPOLOGY_PREFIXES = ("daemon:", "host:", "rack:", "site:", "device_class:")
 
 
 def list_topology_references(commands: list[Any]) -> list[str]:
-    """Returns the scopes of the daemons, hosts, racks and sites for which `commands` write a dependent record."""
+    """Returns the daemons, hosts, racks, sites and classes for which `commands` write a dependent record."""
     scopes = {command.get("scope", "") for command in commands if command["type"] in _SCOPED_WRITE_TYPES}
     overrides = [command for command in commands if command["type"] == "override.set"]
     scopes |= {f"daemon:{daemon_id}" for command in overrides for daemon_id in command["daemons"]}
-    return sorted(scope for scope in scopes if scope.startswith(("daemon:", "host:", "rack:", "site:")))
+    return sorted(scope for scope in scopes if scope.startswith(_TOPOLOGY_PREFIXES))
 
 
 def list_repeated_moves(later_commands: list[Any], changes: list[Any]) -> set[str]:
@@ -84,10 +85,10 @@ class TopologyChanges:
         return bool(daemons) and all(self._has_arrived_later(client, daemon, kind) for daemon in daemons)
 
     def _has_arrived_later(self, client: Client, daemon: Any, kind: str) -> bool:
-        """True if a later command may have put `daemon` in its current host, rack or site, as `kind` selects."""
+        """True if a later command may have put `daemon` in its current host, rack, site or class, as `kind` selects."""
         if (record_name := format_record_name("daemon", daemon)) in self._recreated_names:
             return True
-        field_names = {"host": ("host",), "rack": ("host", "rack"), "site": ("host", "rack", "site")}[kind]
+        field_names = {"rack": ("host", "rack"), "site": ("host", "rack", "site")}.get(kind, (kind,))
         locations = self._locations.get(record_name, [])
         for level in field_names[:-1]:
             locations = locations + self._locations.get(f"{level} {daemon[level]}", [])

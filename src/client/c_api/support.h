@@ -69,4 +69,9 @@ inline const ClusterMap& get_stored_map(const clustermap_map* map) {
   return *std::launder(reinterpret_cast<const ClusterMap*>(map));
 }
 
+// Null stands for the empty map of epoch 0.
+inline ClusterMap get_map_or_empty(const clustermap_map* map) {
+  return map == nullptr ? ClusterMap() : get_stored_map(map);
+}
+
 }  // namespace clustermap::client

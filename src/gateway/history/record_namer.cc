@@ -6,6 +6,7 @@
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "map/record_json.h"
+#include "map/snapshots.h"
 
 namespace clustermap::gateway {
 
@@ -34,6 +35,11 @@ std::string RecordNamer::format_name(std::string_view key) const {
     return std::to_string(map::parse_key_number(key));
   }
   if (prefix == map::kPoolPrefix) return format_pool_name(map::parse_key_number(key), false);
+  if (prefix == map::kSnapshotCounterPrefix) return format_pool_name(map::parse_key_number(key), true);
+  if (prefix == map::kRemovedSnapshotPrefix) {
+    const std::string_view last_id = tail.substr(std::min(tail.find_first_not_of('0'), tail.size()));
+    return fmt::format("{} {}", format_pool_name(map::parse_key_number(head), true), last_id);
+  }
   if (prefix == map::kOverridePrefix || prefix == map::kActingGroupPrefix) {
     return fmt::format("{} {}", format_pool_name(map::parse_key_number(head), true), map::parse_key_number(key));
   }

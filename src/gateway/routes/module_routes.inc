@@ -24,5 +24,7 @@
 "GET /v1/checkpoints/{id}",
 "GET /v1/racks",
 "GET /v1/location-fences",
+"GET /v1/snapshot-counters",
+"GET /v1/removed-snapshots",
 "GET /v1/placement",
 "GET /v1/topology",

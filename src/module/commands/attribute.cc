@@ -61,7 +61,9 @@ constexpr ValueType kAttributeValue{
     .validate_value = validate_attribute_value,
     .accepts_integer = true};
 constexpr Field kAttributeFields[] = {
-    {"scope", kAttributeScope, "What it belongs to: `cluster`, `pool:NAME`, `host:NAME` or `daemon:ID`"},
+    {"scope", kAttributeScope,
+     "What it belongs to: `cluster`, `pool:NAME`, `device_class:NAME`, `site:NAME`, `rack:NAME`, `host:NAME` or "
+     "`daemon:ID`"},
     {"key", kAttributeKey, "The attribute's name"},
     {"value", kAttributeValue, "The value, which every subscriber can read"},
 };
@@ -69,17 +71,18 @@ constexpr Field kAttributeFields[] = {
 constexpr CommandType kAttributeTypes[] = {
     {.name = "attribute.set",
      .role = Role::kOperator,
-     .summary = "Set an attribute of the cluster, a pool, a host or a daemon",
-     .details = "A scope has at most 256, which are deleted with it",
+     .summary = "Set an attribute of the cluster, a pool, a device class, a site, a rack, a host or a daemon",
+     .details = "A scope has at most 256, which are deleted with it. A daemon "
+                "[inherits](snapshots-and-attributes.md#inherited-attributes) those of its scopes",
      .fields = kAttributeFields,
-     .example = R"({"scope": "pool:volumes", "key": "snapshot/last_id", "value": "42"})",
+     .example = R"({"scope": "pool:volumes", "key": "compression/mode", "value": "none"})",
      .apply_command = set_attribute,
      .estimate_fuel = estimate_attribute_fuel},
     {.name = "attribute.remove",
      .role = Role::kOperator,
      .summary = "Delete an attribute",
      .fields = std::span(kAttributeFields).first(2),
-     .example = R"({"scope": "pool:volumes", "key": "snapshot/last_id"})",
+     .example = R"({"scope": "pool:volumes", "key": "compression/mode"})",
      .apply_command = remove_attribute},
 };
 

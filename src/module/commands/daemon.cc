@@ -216,6 +216,8 @@ Status move_host(Transaction& transaction, const Command& command) {
 void estimate_move_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   const std::string prefix = make_host_index_prefix(fields.get_text("host"));
   estimate_flag_fuel(estimate);
+  if (const auto key = HostRecords::seek_key(prefix))
+    estimate_daemon_attribute_fuel(records, map::parse_key_number(*key), estimate);
   estimate.add_records(prefix);
   records.scan_records(prefix, {}, [&](std::string_view, std::string_view daemon_key) {
     estimate.add_records(make_override_index_prefix(map::parse_key_number(daemon_key)));

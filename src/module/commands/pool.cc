@@ -11,6 +11,7 @@
 #include "module/commands/table.h"
 #include "module/host_summary.h"
 #include "module/pool_cleanup.h"
+#include "module/snapshots.h"
 
 namespace clustermap::module {
 namespace {
@@ -229,6 +230,7 @@ Status delete_pool(Transaction& transaction, const Command& command) {
   delete_acting_sets(transaction, pool->id);
   RETURN_IF_ERROR(transaction.delete_record(map::make_pool_key(pool->id)));
   RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_pool_scope(pool->id)));
+  RETURN_IF_ERROR(delete_snapshot_counter(transaction, pool->id));
   return clean_up_pool(transaction, pool->id);
 }
 
@@ -276,6 +278,7 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
     estimate.add_unknown_records();
   if (is_update) return;
   estimate.add_records(make_grant_index_prefix(pool_id));
+  estimate.add_records(map::make_removed_snapshot_prefix(pool_id));
   if (HostRecords::seek_key(map::make_namespace_key(pool_id, ""))) estimate.add_unknown_records();
   estimate.add_records(map::make_attribute_key(make_pool_scope(pool_id)));
 }
@@ -394,7 +397,7 @@ constexpr CommandType kPoolTypes[] = {
      .apply_command = set_pool_full},
     {.name = "pool.delete",
      .role = Role::kAdmin,
-     .summary = "Delete a pool, its overrides, its attributes and its grants",
+     .summary = "Delete a pool, its overrides, attributes, snapshots and grants",
      .details = "The clients remain. If there are thousands of overrides or grants, the controller deletes the rest "
                 "afterwards",
      .consequence = "permanently deletes the pool, its overrides and its grants",

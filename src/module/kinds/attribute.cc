@@ -15,10 +15,21 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   return {};
 }
 
+Status list_effective_attributes(const Query& query) {
+  if (query.parameters.has_member("scope"))
+    return make_error(kInvalidParameter, "daemon", "scope and daemon exclude each other");
+  const DaemonId id = query.parameters.get_number("daemon");
+  const auto* daemon = map::find_decoded<fb::Daemon>(query.records, map::make_daemon_key(id));
+  if (daemon == nullptr) return make_error(kNotFound, "daemon", "daemon ", id, " does not exist");
+  return list_selected_records(
+      query, map::list_effective_attribute_keys(query.records, *daemon, query.parameters.get_text("prefix")));
+}
+
 Status list_attributes(const Query& query) {
+  if (query.parameters.has_member("daemon")) return list_effective_attributes(query);
   const std::string_view key_prefix = query.parameters.get_text("prefix");
   if (!query.parameters.has_member("scope")) {
-    if (!key_prefix.empty()) return make_error(kInvalidParameter, "scope", "prefix requires scope");
+    if (!key_prefix.empty()) return make_error(kInvalidParameter, "scope", "prefix requires scope or daemon");
     return list_records(query, map::kAttributePrefix);
   }
   const auto scope = resolve_scope(query.records, query.parameters.get_text("scope"));
@@ -30,8 +41,10 @@ constexpr ValueType kKeyPrefix{.kind = ValueType::Kind::kString, .minimum = 1, .
 constexpr Field kAttributeParameters[] = {
     kLimit,
     kCursor,
-    {"scope", kAttributeScope, "Only this scope: `cluster`, `pool:NAME`, `host:NAME` or `daemon:ID`", kOptional},
-    {"prefix", kKeyPrefix, "With `scope`: only keys with this prefix", kOptional},
+    {"scope", kAttributeScope, "Only this scope, as in `attribute.set`", kOptional},
+    {"daemon", kDaemonId, "Only those in effect for this daemon, each with the scope that it is inherited from",
+     kOptional},
+    {"prefix", kKeyPrefix, "With `scope` or `daemon`: only keys with this prefix", kOptional},
 };
 constexpr Route kAttributeRoutes[] = {{"/v1/attributes", "List attributes", kAttributeParameters, list_attributes}};
 constexpr RecordRules<fb::Attribute> kAttributeRules{

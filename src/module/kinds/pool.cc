@@ -2,6 +2,7 @@
 
 #include "map/placement.h"
 #include "map/pool_cleanup.h"
+#include "map/snapshots.h"
 #include "module/attributes.h"
 #include "module/invariants.h"
 #include "module/kinds/record_kind.h"
@@ -50,6 +51,7 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
 Status check_no_orphans(const HostRecords& records, PoolId deleted_pool_id) {
   REQUIRE(!records.seek_key(map::make_override_prefix(deleted_pool_id)));
   REQUIRE(!records.seek_key(make_grant_index_prefix(deleted_pool_id)));
+  REQUIRE(!records.seek_key(map::make_removed_snapshot_prefix(deleted_pool_id)));
   REQUIRE(!records.seek_key(map::make_namespace_key(deleted_pool_id, "")));
   return {};
 }
@@ -57,6 +59,7 @@ Status check_no_orphans(const HostRecords& records, PoolId deleted_pool_id) {
 Status check_deletion(const HostRecords& records, const fb::Pool& pool) {
   REQUIRE(!records.seek_key(map::make_attribute_key(make_pool_scope(pool.id()))));
   REQUIRE(!records.seek_key(map::make_acting_group_prefix(pool.id())));
+  REQUIRE(!records.find_record(map::make_snapshot_counter_key(pool.id())));
   return records.find_record(map::make_pool_cleanup_key(pool.id())) ? Status() : check_no_orphans(records, pool.id());
 }
 

@@ -79,13 +79,35 @@ consteval RecordKind make_record_kind() {
 extern const RecordKind kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind, kClientKind, kBlocklistKind,
     kFlagKind, kAttributeKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind, kTokenKind,
     kActingGroupKind, kAliveGroupKind, kWitnessKind, kFeatureKind, kTombstoneKind, kImportKind, kPoolCleanupKind,
-    kRackKind, kNamespaceKind, kLocationFenceKind;
+    kRackKind, kNamespaceKind, kLocationFenceKind, kSnapshotCounterKind, kRemovedSnapshotKind;
 
 inline constexpr const RecordKind* kRecordKinds[] = {
-    &kDaemonKind,     &kClientKind,    &kNamespaceKind, &kBlocklistKind,   &kOverrideKind,     &kPoolKind,
-    &kFlagKind,       &kAttributeKind, &kMemberKind,    &kRelayKind,       &kDaemonSourceKind, &kAgentKind,
-    &kRevocationKind, &kOwnerKind,     &kTokenKind,     &kActingGroupKind, &kAliveGroupKind,   &kFeatureKind,
-    &kWitnessKind,    &kTombstoneKind, &kImportKind,    &kRackKind,        &kPoolCleanupKind,  &kLocationFenceKind,
+    &kDaemonKind,
+    &kClientKind,
+    &kNamespaceKind,
+    &kBlocklistKind,
+    &kOverrideKind,
+    &kPoolKind,
+    &kFlagKind,
+    &kAttributeKind,
+    &kMemberKind,
+    &kRelayKind,
+    &kDaemonSourceKind,
+    &kAgentKind,
+    &kRevocationKind,
+    &kOwnerKind,
+    &kTokenKind,
+    &kActingGroupKind,
+    &kAliveGroupKind,
+    &kFeatureKind,
+    &kWitnessKind,
+    &kTombstoneKind,
+    &kImportKind,
+    &kRackKind,
+    &kPoolCleanupKind,
+    &kLocationFenceKind,
+    &kSnapshotCounterKind,
+    &kRemovedSnapshotKind,
 };
 
 // Returns null for a key of no known kind.

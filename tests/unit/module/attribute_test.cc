@@ -31,11 +31,12 @@ TEST_F(AttributeTest, IsVersioned) {
 }
 
 TEST_F(AttributeTest, NeedsAnExistingScope) {
-  for (const char* scope : {"pool:absent", "pool:1", "host:absent", "daemon:99"}) {
+  for (const char* scope :
+       {"pool:absent", "pool:1", "host:absent", "daemon:99", "rack:RACK-1", "site:absent", "device_class:nvme"}) {
     EXPECT_EQ(apply_json(make_attribute(scope)), "not_found scope") << scope;
   }
   for (const char* scope :
-       {"rack:rack-1", "pool:", "daemon:", "daemon:-1", "daemon:1x", "daemon:4294967296", "cluster:a"}) {
+       {"row:row-1", "rack:", "pool:", "daemon:", "daemon:-1", "daemon:1x", "daemon:4294967296", "cluster:a"}) {
     EXPECT_EQ(apply_json(make_attribute(scope)), "invalid_argument scope") << scope;
   }
   EXPECT_EQ(apply_json(make_attribute("daemon:007")), "applied");
@@ -49,6 +50,26 @@ TEST_F(AttributeTest, ListsOneScopeOrKeyPrefix) {
   EXPECT_EQ(list_field("/v1/attributes", "key").size(), 12);
   EXPECT_EQ(list_field("/v1/attributes?scope=daemon:1", "key"), json({"a/1", "a/2", "b"}));
   EXPECT_EQ(list_field("/v1/attributes?scope=host:host-1&prefix=a/", "key").dump(), R"(["a/1","a/2"])");
+}
+
+TEST_F(AttributeTest, ADaemonInheritsEachKeyFromItsFirstScopeThatHasIt) {
+  map.apply_valid_command(R"({"type": "rack.move", "rack": "rack-0", "site": "east"})"_json);
+  const json scopes{"daemon:1", "host:host-0", "rack:rack-0", "site:east", "device_class:ssd", "cluster"};
+  for (size_t index = 0; index < scopes.size(); ++index) {
+    for (size_t key = 0; key <= index; ++key)
+      map.apply_valid_command(make_attribute(scopes[index].get<std::string>(), fmt::format("a/{}", key)));
+  }
+  map.apply_valid_command(make_attribute("pool:volumes", "a/6"));
+  map.apply_valid_command(make_attribute("cluster", "b"));
+  EXPECT_EQ(list_field("/v1/attributes?daemon=1&prefix=a/", "scope"), scopes);
+  EXPECT_EQ(list_field("/v1/attributes?daemon=4", "scope"), json(7, "cluster"));
+  const std::string cursor = map.run_query("/v1/attributes?daemon=1&limit=5")["next_cursor"];
+  EXPECT_EQ(list_field("/v1/attributes?daemon=1&cursor=" + cursor, "key").dump(), R"(["a/5","b"])");
+  for (const auto& [query, expected] :
+       {std::pair("daemon=99", "not_found daemon"), {"daemon=1&scope=cluster", "invalid_parameter daemon"}}) {
+    const pb::Command command = make_command(fmt::format("/v1/attributes?{}", query));
+    EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kQuery, command)), expected);
+  }
 }
 
 TEST_F(AttributeTest, IsLimitedInSizeAndCount) {

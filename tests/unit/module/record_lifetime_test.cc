@@ -20,7 +20,8 @@ TEST_F(RecordLifetimeTest, RepeatingAnyCommandWritesNothing) {
     ++later_map.epoch;
     // These extend the fence to the instances that have been assigned since.
     const bool is_location_fence = body["type"] == "host.fence" || body["type"] == "site.fence";
-    EXPECT_EQ(later_map.apply_command(body, principal).writes_size(), is_location_fence ? 1 : 0) << body;
+    const bool writes_again = is_location_fence || body["type"] == "snapshot.allocate";
+    EXPECT_EQ(later_map.apply_command(body, principal).writes_size(), writes_again ? 1 : 0) << body;
   }
 }
 
