@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "base/section.h"
+#include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
 namespace clustermap::map {
 namespace {
+
+// No client has this name.
+constexpr std::string_view kHiddenClientName = "@other";
 
 // Returns the part of `key` at `index`, where slashes separate the parts.
 std::string_view get_key_part(std::string_view key, size_t index) {
@@ -39,25 +43,38 @@ bool ReadScope::contains_pool(PoolId pool_id) const {
 
 bool ReadScope::may_contain_key(std::string_view key) const {
   if (const auto client_name = find_client_name(key)) return client_name->starts_with(client_prefix_);
-  // Each key of the pools section has its pool's id after the kind.
-  if (get_section(key) == Section::kPools) return contains_pool(parse_key_number(get_key_part(key, 2)));
+  // These keys have their pool's id after the kind.
+  if (get_section(key) == Section::kPools || key.starts_with(kNamespacePrefix))
+    return contains_pool(parse_key_number(get_key_part(key, 2)));
   return get_section(key) == Section::kTopology || key.starts_with(kLocationFencePrefix) ||
          key.starts_with(kTokenPrefix);
 }
 
 bool ReadScope::depends_on_value(std::string_view key) const {
-  return key.starts_with(kTokenPrefix) || (!is_prefix_only() && find_client_name(key));
+  return key.starts_with(kTokenPrefix) || key.starts_with(kNamespacePrefix) ||
+         (!is_prefix_only() && find_client_name(key));
 }
 
 bool ReadScope::contains_client_record(std::string_view value) const {
   const auto* client = decode_record<fb::Client>(value);
   if (client == nullptr) return false;
-  const size_t grant_count = flatbuffers::VectorLength(client->grants());
-  for (size_t index = 0; index < grant_count; ++index) {
-    if (!contains_pool(client->grants()->Get(index)->pool_id())) return false;
-  }
+  const auto pool_ids = list_client_pools(*client);
+  if (!std::ranges::all_of(pool_ids, [this](PoolId pool_id) { return contains_pool(pool_id); })) return false;
   // Without a prefix, a client without grants would be in the scope of every token.
-  return !client_prefix_.empty() || grant_count > 0 || to_view(client->owner()) == token_name_;
+  return !client_prefix_.empty() || !pool_ids.empty() || to_view(client->owner()) == token_name_;
+}
+
+// The attachments of other clients remain without their names, because they decide who may write.
+std::optional<std::string> ReadScope::filter_namespace(const RecordReader& records, std::string_view value) const {
+  const auto* record = decode_record<fb::Namespace>(value);
+  if (record == nullptr) return std::nullopt;
+  fb::NamespaceT copy = unpack_record(*record);
+  bool is_visible = false;
+  for (const auto& attachment : copy.attachments) {
+    is_visible |= attachment->client.starts_with(client_prefix_);
+    if (!contains_client(records, attachment->client)) attachment->client = kHiddenClientName;
+  }
+  return is_visible ? std::optional(encode_record(copy)) : std::nullopt;
 }
 
 bool ReadScope::contains_client(const RecordReader& records, std::string_view name) const {
@@ -71,6 +88,7 @@ std::optional<std::string> ReadScope::filter_value(const RecordReader& records, 
                                                    std::string_view value) const {
   if (!may_contain_key(key)) return std::nullopt;
   if (!depends_on_value(key)) return std::string(value);
+  if (key.starts_with(kNamespacePrefix)) return filter_namespace(records, value);
   bool is_visible = false;
   if (key.starts_with(kTokenPrefix)) {
     const auto* token = decode_record<fb::Token>(value);

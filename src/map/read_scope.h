@@ -36,6 +36,7 @@ class ReadScope {
  private:
   bool contains_pool(PoolId pool_id) const;
   bool contains_client_record(std::string_view value) const;
+  std::optional<std::string> filter_namespace(const RecordReader& records, std::string_view value) const;
   // Whether the name of a client decides alone.
   bool is_prefix_only() const { return !client_prefix_.empty() && pool_ids_.empty(); }
 

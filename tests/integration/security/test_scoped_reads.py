@@ -26,6 +26,10 @@ def make_grant(name, **pools):
     return {"type": "client.grant", "name": name, "public_keys": PUBLIC_KEYS, "pools": pools}
 
 
+def make_attachment(pool, namespace, client):
+    return {"type": "namespace.attach", "pool": pool, "namespace": namespace, "client": client, "access": "r"}
+
+
 def list_changes(page):
     return [(change["name"], change["item"] is not None) for epoch in page["items"] for change in epoch["changes"]]
 
@@ -50,6 +54,8 @@ def member(open_cluster):
             {"type": "client.assign", "name": f"{HIDDEN}-in-both-pools", "instance_ids": ["a"], "host": "host1"},
             {"type": "blocklist.add", "client": f"{HIDDEN}-in-both-pools", "instance_id": "b"},
             {"type": "blocklist.add", "client": f"{HIDDEN}-absent", "instance_id": "b"},
+            make_attachment("green", f"{HIDDEN}-volume", f"{HIDDEN}-in-both-pools"),
+            make_attachment("blue", "image", f"{HIDDEN}-in-both-pools"),
         ]
         for command in commands:
             assert member.send_command(command, token=other_token).status == 200
@@ -58,6 +64,7 @@ def member(open_cluster):
         expect_event(connection, "heartbeat")
         assert member.send_command(make_grant("blue-1", blue="rw"), token="by-prefix").status == 200
         cluster.apply_command({"type": "blocklist.add", "client": "blue-1", "instance_id": "a"})
+        cluster.apply_command(make_attachment("blue", "image", "blue-1"))
         yield member
 
 
@@ -76,7 +83,7 @@ def test_no_route_shows_another_tenant(member, token):
         return {target for target in targets if pattern.search(member.get(target, token=token).body)}
 
     assert list_revealing_targets(token) == set()
-    expected_targets = {"/v1/clients", "/v1/blocklist", "/v1/tokens", "/v1/commands", "/v1/sessions"}
+    expected_targets = {f"/v1/{name}" for name in "clients blocklist tokens commands sessions namespaces".split()}
     wait_until(lambda: expected_targets <= list_revealing_targets(None), "the names in the answers to an admin")
 
 
@@ -88,12 +95,14 @@ def test_own_records_are_visible(member, token):
     assert "blue-1" in list_values("/v1/clients", "name")
     assert "blue-1" in list_values("/v1/clients?pool=blue", "name")
     assert list_values("/v1/blocklist?client=blue-1", "instance_id") == ["a"]
+    (attachments,) = list_values("/v1/namespaces", "attachments")
+    assert [attachment["client"] for attachment in attachments] == ["blue-1", "@other"]
     assert list_values("/v1/tokens", "name") == [token]
     assert list_values("/v1/pools", "name") == (["blue"] if "pools" in SCOPES[token] else ["blue", "green"])
     assert list_values("/v1/daemons", "id") == [1]
     assert set(list_values("/v1/commands", "principal")) <= {token}
     changes = list_changes(member.get("/v1/epochs?since=1&name=blue-1", token=token).json)
-    assert changes == [("blue-1", True), ("blue-1 a", True)]
+    assert changes == [("blue-1", True), ("blue-1 a", True), ("blue-1", True)]
     for target in ("/v1/clients/blue-1", "/v1/sessions?client=blue-1", "/v1/topology", "/v1/placement?pool=blue&pg=0"):
         assert member.get(target, token=token).status == 200, target
 
