@@ -80,10 +80,13 @@ TEST_F(LocationFenceTest, NoOtherCommandLiftsIt) {
 
 TEST_F(LocationFenceTest, OutlastsTheAssignmentUntilItIsRemoved) {
   const json unassignment{{"type", "client.unassign"}, {"name", "vm-0"}};
+  const json grant = {
+      {"type", "client.grant"}, {"name", "vm-0"}, {"public_keys", {make_public_key(5)}}, {"pools", json::object()}};
   for (const auto& [kind, name] : {std::pair{"host", "host-0"}, {"site", "east"}}) {
     assign_client("a", "host-0");
     map.apply_valid_command(make_fence(kind, name));
     for (const auto& [command, expected_ids] : {std::pair{unassignment, "bc"},
+                                                {grant, "bc"},
                                                 {make_assignment("b", "host-2"), "b"},
                                                 {make_assignment("ab", "host-2"), "b"},
                                                 {make_assignment("c", "host-2"), "c"},
