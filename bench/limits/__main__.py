@@ -13,6 +13,7 @@ from limits.floods import FLOODS, measure_flood
 from limits.restart import FILLS, measure_restart
 from limits.subscribers import measure_downloads, measure_host_memory
 from limits.vm_host import FLEETS, measure_vm_hosts
+from limits.volumes import measure_volumes
 
 
 def main() -> None:
@@ -44,7 +45,15 @@ def main() -> None:
     vm_host.add_argument("--rack-relays", type=int, default=2)
     vm_host.add_argument("--filtered-interval-ms", type=int, help="of the relays")
     vm_host.add_argument("--duration", type=float, default=60, help="seconds of steady load")
+    volumes = scenarios.add_parser("volumes", help="measure the map of a cell with two namespaces for each VM")
+    volumes.add_argument("--clients", type=int, default=250_000)
     options = parser.parse_args()
+
+    if options.scenario == "volumes":
+        with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory), member_count=1) as cluster:
+            cluster.start()
+            measure_volumes(cluster, options.clients)
+        return
 
     if options.scenario == "vm-host":
         settings = {"relay": {"process_count": 1}}

@@ -108,6 +108,8 @@ DaemonState::BootBlocker DaemonNotices::find_boot_blocker(const RecordReader& re
   using enum DaemonState::BootBlocker;
   const fb::Daemon* daemon = find_daemon(records, daemon_id_);
   if (daemon == nullptr) return kNotInMap;
+  if ((features_ & to_mask(Feature::kNamespaces)) == 0 && is_feature_required(records, Feature::kNamespaces))
+    return kNamespacesDisabled;
   if (map::is_flag_set(records, "noup", map::to_view(daemon->host()), map::to_view(daemon->rack()))) return kNoupFlag;
   if (daemon->up()) return kNone;
   std::set<std::string_view> reported_hosts;
@@ -140,8 +142,9 @@ void DaemonNotices::repeat_own_state(const RecordReader& records, TimePoint now)
     is_boot_requested_ = false;
     if (is_beacon_due(records, now)) notice.set_beacon(true);
   } else if (phase == DaemonState::Phase::kBooting) {
-    // Without a notice under `noup`, a shutdown has nothing to wait for.
-    if (!is_boot_deferred_ && blocker != DaemonState::BootBlocker::kNoupFlag)
+    // Without a notice under `noup` or without the feature, a shutdown has nothing to wait for.
+    if (!is_boot_deferred_ && blocker != DaemonState::BootBlocker::kNoupFlag &&
+        blocker != DaemonState::BootBlocker::kNamespacesDisabled)
       add_boot(notice, daemon->up_from_epoch(), now);
   } else if (phase == DaemonState::Phase::kShuttingDown) {
     if (is_running) {

@@ -29,6 +29,7 @@ struct DaemonState {
     kFlapDamping,
     kIsolated,  // Marked down, and still reporting up daemons on two hosts or lacking a majority of the witnesses.
     kNotInMap,
+    kNamespacesDisabled,  // The map requires that feature, and the program has not enabled it.
   };
 
   Phase phase = Phase::kDown;

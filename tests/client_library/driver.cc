@@ -25,6 +25,13 @@ Json describe_status(const ClientStatus& status) {
 
 Json describe_daemon(const DaemonStatus& status) { return {{"phase", status.phase}, {"message", status.message}}; }
 
+Json describe_attachments(const ClientAttachments& result) {
+  Json items = Json::array();
+  for (const NamespaceAttachment& item : result.attachments)
+    items.push_back({item.pool_id, item.namespace_name, item.access, item.is_exclusive});
+  return items;
+}
+
 Json describe_location(const Location& location) {
   const auto describe_id = [](std::optional<DaemonId> id) { return id ? Json(*id) : Json(); };
   Json result = {{"pg", location.pg}, {"primary", describe_id(location.primary)}};
@@ -107,6 +114,7 @@ class Driver {
     }
     if (method == "report_clean_pgs") return report_clean_pgs(), nullptr;
     if (method == "report_status") return client_->report_status(parse_status_report(request)), nullptr;
+    if (method == "fetch_attachments") return describe_attachments(client_->fetch_attachments(timeout));
     if (method == "uses_agent") return client_->uses_agent();
     if (method == "get_daemon_status") return describe_daemon(client_->get_daemon_status());
     if (method == "fork") return fork_children(request.at("child_count"));

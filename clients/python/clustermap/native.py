@@ -78,6 +78,14 @@ class Locality(ctypes.Structure):
     _fields_ = [("host", c_char * _NAME_SIZE), ("rack", c_char * _NAME_SIZE), ("site", c_char * _NAME_SIZE)]
 
 
+class ClientCredentials(ctypes.Structure):
+    _fields_ = [("name", c_char_p), ("instance_id", c_char_p), ("public_key", c_char_p), ("address", c_char_p)]
+
+
+class Attachment(ctypes.Structure):
+    _fields_ = [("pool_id", c_uint32), ("access", c_int), ("exclusive", c_bool), ("name", c_char * _NAME_SIZE)]
+
+
 class Tombstone(ctypes.Structure):
     _fields_ = [("id", c_uint32), ("epoch", c_uint64), ("is_lost", c_bool)]
 

@@ -49,6 +49,8 @@ std::string describe_daemon(const feed::DaemonState& state) {
       return "";
     case kNoupFlag:
       return "the flag noup blocks the boot";
+    case kNamespacesDisabled:
+      return "the cluster requires the feature namespaces, and this daemon has not called enable_namespaces()";
     case kFlapDamping:
       return "the boot is delayed because the daemon has failed repeatedly";
     case kIsolated:

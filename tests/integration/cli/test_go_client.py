@@ -67,11 +67,15 @@ def test_writes_apply_once_and_are_watched_once_while_leaders_fail(cluster, star
     assert_passes(process)
 
 
-def test_example_starts_migrates_and_evacuates_a_vm(create_cluster, public_key):
+def test_example_starts_migrates_and_evacuates_a_vm_with_its_volume(create_cluster, public_key):
     cluster = create_cluster(member_count=1)
     cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 8, "size": 3})
     environment = os.environ | {"CLUSTERMAP_CONFIG": str(cluster.client_config_file)}
-    command = [GO, "run", "./examples/move-vm", "vm-17", public_key, "volumes"]
-    assert "fenced instances: 1\n" in subprocess.check_output(command, env=environment, text=True)
+    command = [GO, "run", "./examples/move-vm", "vm-17", public_key, "volumes", "disk-1"]
+    lines = subprocess.check_output(command, env=environment, text=True).splitlines()
+    assert "fenced instances: 1" in lines
+    assert [line.split()[1] for line in lines if line.startswith("writer:")] == ["vm-17", "vm-17-rescue"]
+    (volume,) = cluster.members[0].get("/v1/namespaces?pool=volumes").json["items"]
+    assert volume["attachments"] == [{"client": "vm-17-rescue", "access": "rw", "exclusive": True}]
     locations = cluster.members[0].get("/v1/clients/vm-17").json["item"]["locations"]
     assert [(item["instance_id"], item["host"]) for item in locations] == [("boot-3", "host3")]

@@ -239,6 +239,15 @@ def test_vm_is_fenced(site):
     assert site.list_values("blocklist", "version") == []
 
 
+def test_volume_is_handed_over(site):
+    site.install_cluster()
+    public_key = encode_public_key(Credentials(os.urandom(32), client_name="vm"))
+    for name in ("vm-17", "vm-18"):
+        site.run_clustermapctl(f"client grant {name} --no-pools --public-key {public_key}")
+    assert "vm-18=rw" in site.run_runbook("hand-over-volume")
+    assert site.list_values("namespace", "attachments") == [[{"client": "vm-18", "access": "rw", "exclusive": True}]]
+
+
 def test_fault_is_reproduced_and_its_sender_is_revoked(site):
     site.install_cluster("clustermapd-faults")
     command = {"type": "blocklist.add", "address": "10.0.0.1", "inject": {"kind": "abort", "stage": "apply"}}

@@ -1,6 +1,7 @@
-// Starts a VM on host1, migrates it to host2, and evacuates it to host3 as if host2 had died.
+// Starts a VM with an exclusive volume on host1, migrates it to host2, and evacuates it to host3 as if host2 had died.
+// Then it hands the volume over to a second VM, NAME-rescue.
 //
-// Usage: move-vm NAME PUBLIC_KEY POOL
+// Usage: move-vm NAME PUBLIC_KEY POOL VOLUME
 package main
 
 import (
@@ -54,21 +55,42 @@ func fenceHost(ctx context.Context, client *clustermap.Client, host string) erro
 	return nil
 }
 
-func moveVM(ctx context.Context, client *clustermap.Client, name, publicKey, pool string) error {
+// createVM grants no pool, so the VM can use only the volumes that are attached to it.
+func createVM(ctx context.Context, client *clustermap.Client, name, publicKey, host string) error {
+	sections := &[]clustermap.SectionName{clustermap.SectionNameTopology, clustermap.SectionNamePools}
 	// In one batch, so that no instance is ever permitted without an assignment.
-	pools := map[string]clustermap.Access{pool: clustermap.AccessRw}
 	creation := clustermap.Batch{Commands: []clustermap.Command{
-		clustermap.ClientGrant{Name: name, PublicKeys: []string{publicKey}, Pools: pools},
-		clustermap.ClientAssign{Name: name, InstanceIDs: []string{"boot-1"}, Host: clustermap.Pointer("host1")},
+		clustermap.ClientGrant{Name: name, PublicKeys: []string{publicKey}, Sections: sections},
+		clustermap.ClientAssign{Name: name, InstanceIDs: []string{"boot-1"}, Host: &host},
 	}}
-	if _, err := client.SubmitCommand(ctx, creation, ""); err != nil {
+	_, err := client.SubmitCommand(ctx, creation, "")
+	return err
+}
+
+// handOverVolume returns once the new writer may start.
+func handOverVolume(ctx context.Context, client *clustermap.Client, handover clustermap.Handover) error {
+	epoch, err := client.HandOverNamespace(ctx, handover, clustermap.GenerateRequestID())
+	if err != nil {
+		return err
+	}
+	fmt.Println("writer:", handover.NewClient, "from epoch", epoch)
+	return nil
+}
+
+func moveVM(ctx context.Context, client *clustermap.Client, name, publicKey, pool, volume string) error {
+	if err := createVM(ctx, client, name, publicKey, "host1"); err != nil {
+		return err
+	}
+	handover := clustermap.Handover{Pool: pool, Namespace: volume, NewClient: name}
+	if err := handOverVolume(ctx, client, handover); err != nil {
 		return err
 	}
 
-	// Both instances run while the hypervisors copy the memory.
+	// Both instances run while the hypervisors copy the memory, but only boot-1 can write to the volume.
 	if err := assignInstances(ctx, client, name, "host2", "boot-1", "boot-2"); err != nil {
 		return err
 	}
+	// The source is paused now. The target resumes after this barrier.
 	if err := assignInstances(ctx, client, name, "host2", "boot-2"); err != nil {
 		return err
 	}
@@ -76,12 +98,20 @@ func moveVM(ctx context.Context, client *clustermap.Client, name, publicKey, poo
 	if err := fenceHost(ctx, client, "host2"); err != nil {
 		return err
 	}
-	return assignInstances(ctx, client, name, "host3", "boot-3")
+	if err := assignInstances(ctx, client, name, "host3", "boot-3"); err != nil {
+		return err
+	}
+
+	handover.OldClient, handover.NewClient = name, name+"-rescue"
+	if err := createVM(ctx, client, handover.NewClient, publicKey, "host4"); err != nil {
+		return err
+	}
+	return handOverVolume(ctx, client, handover)
 }
 
 func main() {
-	if len(os.Args) != 4 {
-		log.Fatal("usage: move-vm NAME PUBLIC_KEY POOL")
+	if len(os.Args) != 5 {
+		log.Fatal("usage: move-vm NAME PUBLIC_KEY POOL VOLUME")
 	}
 	config, err := clustermap.LoadConfig("")
 	if err != nil {
@@ -92,7 +122,7 @@ func main() {
 		log.Fatal(err)
 	}
 	defer client.Close()
-	if err := moveVM(context.Background(), client, os.Args[1], os.Args[2], os.Args[3]); err != nil {
+	if err := moveVM(context.Background(), client, os.Args[1], os.Args[2], os.Args[3], os.Args[4]); err != nil {
 		log.Fatal(err)
 	}
 }
