@@ -9,3 +9,7 @@ target_link_libraries(daemon-pgs-benchmark PRIVATE clustermap_client absl::rando
 add_executable(topology-benchmark topology.cc)
 target_include_directories(topology-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(topology-benchmark PRIVATE clustermap_client)
+
+add_executable(namespaces-benchmark namespaces.cc)
+target_include_directories(namespaces-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(namespaces-benchmark PRIVATE clustermap_client absl::random_distributions)

@@ -17,6 +17,14 @@ _MAX_BARRIER_NAME_COUNT = 100
 _POLL_WAIT_MS = 2000
 
 
+def make_handover(pool: str, namespace: str, old_client: str | None, new_client: str) -> Batch:
+    """Returns the batch that makes `new_client` the exclusive writer. `old_client` is None if there is no writer."""
+    identity = {"pool": pool, "namespace": namespace}
+    detachment = {"type": "namespace.detach", **identity, "client": old_client}
+    attachment = {"type": "namespace.attach", **identity, "client": new_client, "access": "rw", "exclusive": True}
+    return cast(Batch, {"type": "batch", "commands": [attachment] if old_client is None else [detachment, attachment]})
+
+
 class Client(Transport):
     """Commands, reads and cluster operations. Every method raises a subclass of RequestError on failure."""
 
@@ -96,6 +104,36 @@ class Client(Transport):
 
     def get_client(self, name: str) -> Item[responses.Client]:
         return cast(Item[responses.Client], self.read_json(f"/v1/clients/{quote_segment(name)}"))
+
+    def list_namespaces(
+        self,
+        *,
+        pool: str | None = None,
+        client: str | None = None,
+        namespace: str | None = None,
+        limit: int | None = None,
+    ) -> Page[responses.Namespace]:
+        parameters = {"pool": pool, "client": client, "namespace": namespace}
+        return cast(Page[responses.Namespace], self.read_list("/v1/namespaces", parameters, limit))
+
+    def hand_over_namespace(
+        self,
+        pool: str,
+        namespace: str,
+        old_client: str | None,
+        new_client: str,
+        *,
+        request_id: str | None = None,
+        timeout_s: float = 10,
+    ) -> int:
+        """Makes `new_client` the exclusive writer, and returns the epoch once no daemon accepts an earlier writer.
+
+        Only then may `new_client` start, and it must send that epoch with its requests. `old_client` is None if there
+        is no writer. After BarrierTimeoutError, repeat the call with the same `request_id` or without `old_client`.
+        """
+        epoch = self.submit_command(make_handover(pool, namespace, old_client, new_client), request_id)["epoch"]
+        self.wait_for_barrier(epoch, timeout_s, pools=[pool])
+        return epoch
 
     def list_blocklist(
         self, *, client: str | None = None, address: str | None = None, limit: int | None = None

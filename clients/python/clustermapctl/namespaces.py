@@ -1,9 +1,9 @@
-"""The handover of an exclusive namespace."""
+"""What the operations on namespaces add to the defaults."""
 
 from typing import Any
 
 from clustermap.client import make_handover
-from clustermapctl import arguments, views, writes
+from clustermapctl import arguments, output, views, writes
 from clustermapctl.declared import COMMAND_ROUTE
 from clustermapctl.operation import Argument, Invocation, Operation
 
@@ -16,6 +16,18 @@ def hand_over_namespace(invocation: Invocation) -> Any:
     return writes.submit_and_wait(invocation, handover)
 
 
+def render_namespaces(document: Any) -> list[str]:
+    rows = [
+        item | {"attachments": {attachment["client"]: attachment["access"] for attachment in item["attachments"]}}
+        for item in document["items"]
+    ]
+    return output.format_table(rows, "pool namespace exclusive attachments version")
+
+
+EXCLUSIVE_OPTIONS = [
+    Argument("--exclusive", "permit at most one writer (default: unchanged)", action="store_const", const=True),
+    Argument("--no-exclusive", "permit several writers again", dest="exclusive", action="store_const", const=False),
+]
 _ARGUMENTS = [
     Argument("pool", "the pool name"),
     Argument("namespace", "the part of the pool, such as a volume"),

@@ -10,6 +10,7 @@ from clustermapctl import arguments as shared
 from clustermapctl import bulk_import, completion, epochs, faults, keys, readiness, reads, record_history, undo
 from clustermapctl import backups, ceph_conversion, claims, desired_state, values, views, writes
 from clustermapctl import maintenance, restore, selection, steps, token_secrets
+from clustermapctl import namespaces
 from clustermapctl.arguments import make_empty_value, make_integer, make_limit, make_state_filter, make_switch
 from clustermapctl.declared import COMMAND_ROUTE, Customization, define_operations
 from clustermapctl.operation import Argument, Invocation, Operation
@@ -177,8 +178,9 @@ _CUSTOMIZATIONS = {
         [
             Argument(
                 "--pool --pools", "a pool and its access: r, w or rw; repeatable",
-                dest="pools", type=values.parse_grants, action="extend", required=True, metavar="POOL:ACCESS",
-            )
+                dest="pools", type=values.parse_grants, action="extend", metavar="POOL:ACCESS",
+            ),
+            make_switch("--no-pools", "for a client that uses only namespaces"),
         ],
         run=writes.grant_client,
     ),
@@ -192,6 +194,8 @@ _CUSTOMIZATIONS = {
         ],
         run=writes.assign_client,
     ),
+    "namespace list": Customization(render=namespaces.render_namespaces),
+    "namespace attach": Customization(namespaces.EXCLUSIVE_OPTIONS),
     "blocklist add": _WITH_POSITIONAL_ADDRESS,
     "blocklist remove": _WITH_POSITIONAL_ADDRESS,
     "token list": Customization(
@@ -216,6 +220,7 @@ _ROUTINE = steps.OPERATIONS + maintenance.OPERATIONS + token_secrets.OPERATIONS
 _ROUTINE += desired_state.OPERATIONS + ceph_conversion.OPERATIONS
 
 _ACCESS = [
+    *namespaces.OPERATIONS,
     _define_read(
         "session list", "List connected clients and daemons", "/v1/sessions", shared.CLIENT_FILTER,
         run=reads.list_sessions,

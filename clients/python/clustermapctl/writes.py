@@ -24,6 +24,9 @@ _BARRIER_SCOPES = {
     "blocklist.add": ("clients", "client"),
     "host.fence": ("hosts", "host"),
     "site.fence": ("sites", "site"),
+    # An attachment also restricts the earlier writers of its namespace, which it does not name.
+    "namespace.attach": ("pools", "pool"),
+    "namespace.detach": ("pools", "pool"),
 } | dict.fromkeys(("client.assign", "client.grant", "client.revoke", "client.set_keys"), ("clients", "name"))
 
 
@@ -44,7 +47,8 @@ def confirm_commands(invocation: Invocation, commands: Sequence[Any]) -> None:
     targets_by_type = collections.defaultdict(list)
     for command in flatten_commands(commands):
         if consequences.get(command["type"]):
-            target = next((command[field] for field in ("name", "id", "host", "site") if field in command), None)
+            fields = ("name", "id", "host", "site", "namespace")
+            target = next((command[field] for field in fields if field in command), None)
             targets_by_type[command["type"]].append(str(target))
     descriptions = []
     for command_type, targets in targets_by_type.items():
@@ -148,7 +152,9 @@ def run_blocklist_command(invocation: Invocation) -> Any:
 
 
 def grant_client(invocation: Invocation) -> Any:
-    grants = invocation.options.pools
+    grants = invocation.options.pools or []
+    if bool(grants) == invocation.options.no_pools:
+        raise UsageError("expected either --pool POOL:ACCESS, or --no-pools")
     if len(dict(grants)) < len(set(grants)):
         raise UsageError("--pool gives one pool two access modes; use POOL:rw for both")
     return submit_and_wait(invocation, build_command(invocation, pools=dict(grants)))

@@ -20,7 +20,8 @@ from harness.releases import OLD_DRIVER, requires_release
 from harness.restores import erase_member, finish_restore, run_restore, save_backup
 from harness.subscribers import create_daemon, encode_public_key
 
-POOL = {"type": "pool.create", "name": "volumes", "pg_count": 1, "size": 3}
+# Libraries of release 0.5 lack the later placement version.
+POOL = {"type": "pool.create", "name": "volumes", "pg_count": 1, "size": 3, "placement_version": 1}
 VM_SECTIONS = Sections.TOPOLOGY | Sections.POOLS
 
 
