@@ -1,5 +1,5 @@
-// Times ClusterMap::authorize_namespace() in a cell of 250,000 VMs with two exclusive volumes each. All names are UUIDs.
-// It checks every decision. Times are process CPU time.
+// Times ClusterMap::authorize_namespace() in a cell of 250,000 VMs with two exclusive volumes each. All names are
+// UUIDs. It checks every decision. Times are process CPU time.
 #include <absl/random/zipf_distribution.h>
 #include <fmt/core.h>
 

@@ -94,8 +94,8 @@ void TestMap::add_evidence(pb::Invocation& invocation) {
   pb::Command& command = *invocation.mutable_command();
   // A dry run of every command would double the time of large tests, and run injected bugs in this process.
   const auto is_in_body = [&](const char* text) { return command.body().find(text) != std::string::npos; };
-  constexpr std::array kGuardedVerbs{"pool.create", ".mark_down", ".replace", ".remove",
-                                     ".enter",      ".require",   ".assign",  ".update", ".attach"};
+  constexpr std::array kGuardedVerbs{"pool.create", ".mark_down", ".replace", ".remove", ".enter",
+                                     ".require",    ".assign",    ".update",  ".attach"};
   if (is_in_body("inject") || std::ranges::none_of(kGuardedVerbs, is_in_body)) return;
   const std::string preconditions = invoke_natively(records, abi::Operation::kAdmit, invocation).preconditions();
   if (!preconditions.empty()) command.set_evidence(fmt::format("{}d{}\n", preconditions, timestamp_ms));

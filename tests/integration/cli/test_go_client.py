@@ -77,5 +77,7 @@ def test_example_starts_migrates_and_evacuates_a_vm_with_its_volume(create_clust
     assert [line.split()[1] for line in lines if line.startswith("writer:")] == ["vm-17", "vm-17-rescue"]
     (volume,) = cluster.members[0].get("/v1/namespaces?pool=volumes").json["items"]
     assert volume["attachments"] == [{"client": "vm-17-rescue", "access": "rw", "exclusive": True}]
-    locations = cluster.members[0].get("/v1/clients/vm-17").json["item"]["locations"]
-    assert [(item["instance_id"], item["host"]) for item in locations] == [("boot-3", "host3")]
+    client = cluster.members[0].get("/v1/clients/vm-17").json["item"]
+    assert client["instance_ids"] == ["boot-3"]
+    # A fenced instance keeps its location.
+    assert {item["instance_id"]: item["host"] for item in client["locations"]} == {"boot-2": "host2", "boot-3": "host3"}
