@@ -2,7 +2,7 @@
 //
 // Takes the place of a member's relay, and sends the notices of every daemon in the map as the library would. The
 // daemons boot, report their PGs, report the failed ones, and request acting sets once those are marked out. After each
-// stage it checks the map, and prints one line of JSON.
+// stage it checks the map, and prints one line of JSON. With FAILED_COUNT 0, the daemons report until it is terminated.
 #include <fmt/core.h>
 
 #include <iostream>
@@ -29,6 +29,9 @@ constexpr int64_t kBeaconIntervalTicks = 10 * kTicksPerSecond;
 constexpr int64_t kReportSpreadTicks = 2 * kTicksPerSecond;
 constexpr int kReportersPerTarget = 3;
 constexpr int kMaxPgsPerNotice = 32;
+// With about 100 copies, a daemon is 40% full.
+constexpr uint64_t kPgBytes = uint64_t{29} << 30;
+constexpr uint64_t kCapacityBytes = uint64_t{7} << 40;
 
 class MockDaemons {
  public:
@@ -52,6 +55,7 @@ class MockDaemons {
   struct Daemon {
     std::vector<pb::DaemonNotice> status_notices;
     std::vector<pb::DaemonNotice::ActingRequest> acting_requests;
+    uint64_t used_bytes = 0;
   };
   struct Report {
     DaemonId reporter_id;
@@ -110,6 +114,8 @@ class MockDaemons {
     visit_due_daemons(kStatusIntervalTicks, [this](DaemonId id) {
       for (pb::DaemonNotice& notice : daemons_[id].status_notices) {
         notice.mutable_status_report()->set_epoch(replica_.get_state().epoch);
+        notice.mutable_status_report()->set_used_bytes(daemons_[id].used_bytes);
+        notice.mutable_status_report()->set_capacity_bytes(kCapacityBytes);
         send_notice(id, notice);
       }
     });
@@ -168,10 +174,12 @@ class MockDaemons {
     pb::DaemonNotice::PgStatus& status = *notices.back().mutable_status_report()->add_pgs();
     status.set_pool_id(pool_id);
     status.set_pg(placement.pg);
+    status.set_byte_count(kPgBytes);
     status.set_state(pb::DaemonNotice::PgStatus::CLEAN);
     pb::DaemonNotice::ActingRequest request;
     for (const auto& id : placement.up) {
       status.add_complete_daemon_ids(*id);
+      daemons_[*id].used_bytes += kPgBytes;
       if (!is_failing(*id)) request.add_daemons(*id);
     }
     request.set_pool_id(pool_id);
@@ -235,7 +243,7 @@ class MockDaemons {
           witness_time_ = net::Clock::now();
         return witness_version_ != 0 && net::Clock::now() > std::max(witness_time_ + 3s, stage_start_time_ + 8s);
       case Stage::kFailure:
-        return are_all_done([this](DaemonId id) { return get_record(id).up() != is_failing(id); });
+        return failed_count_ > 0 && are_all_done([this](DaemonId id) { return get_record(id).up() != is_failing(id); });
       case Stage::kMarkOut:
         return are_all_done([this](DaemonId id) { return get_record(id).is_in() != is_failing(id); });
       case Stage::kPeering:

@@ -761,7 +761,9 @@ type DaemonUsage struct {
 	ID            int64 `json:"id"`
 	UsedBytes     int64 `json:"used_bytes"`
 	CapacityBytes int64 `json:"capacity_bytes"`
-	Full          bool  `json:"full"`
+	// Its usage once all moves of data have ended
+	ProjectedBytes int64 `json:"projected_bytes"`
+	Full           bool  `json:"full"`
 }
 
 type DownReason string
@@ -957,11 +959,14 @@ type Flag struct {
 type FlagName string
 
 const (
-	FlagNameNoout  FlagName = "noout"
-	FlagNameNodown FlagName = "nodown"
-	FlagNameNoup   FlagName = "noup"
-	FlagNameNoin   FlagName = "noin"
-	FlagNamePause  FlagName = "pause"
+	FlagNameNoout       FlagName = "noout"
+	FlagNameNodown      FlagName = "nodown"
+	FlagNameNoup        FlagName = "noup"
+	FlagNameNoin        FlagName = "noin"
+	FlagNamePause       FlagName = "pause"
+	FlagNameNobackfill  FlagName = "nobackfill"
+	FlagNameNorecover   FlagName = "norecover"
+	FlagNameAutobalance FlagName = "autobalance"
 )
 
 // Set a flag. The site, rack or host must exist, and loses the flag with its last daemon. Needs the role
@@ -2240,13 +2245,15 @@ func (command PoolUpdate) MarshalJSON() ([]byte, error) {
 }
 
 type PoolUsage struct {
-	Name              string `json:"name"`
-	UsedBytes         int64  `json:"used_bytes"`
-	QuotaBytes        int64  `json:"quota_bytes"`
-	CleanPGCount      int64  `json:"clean_pg_count"`
-	DegradedPGCount   int64  `json:"degraded_pg_count"`
-	InactivePGCount   int64  `json:"inactive_pg_count"`
-	UnreportedPGCount int64  `json:"unreported_pg_count"`
+	Name      string `json:"name"`
+	UsedBytes int64  `json:"used_bytes"`
+	// The mean size of one replica or shard of a PG, with overhead
+	CopyBytes         int64 `json:"copy_bytes"`
+	QuotaBytes        int64 `json:"quota_bytes"`
+	CleanPGCount      int64 `json:"clean_pg_count"`
+	DegradedPGCount   int64 `json:"degraded_pg_count"`
+	InactivePGCount   int64 `json:"inactive_pg_count"`
+	UnreportedPGCount int64 `json:"unreported_pg_count"`
 	// No daemon of the pool's class holds data
 	UnplacedPGCount     int64 `json:"unplaced_pg_count"`
 	BelowMinSizePGCount int64 `json:"below_min_size_pg_count"`

@@ -30,12 +30,16 @@ enum class ClaimKind : char {
   kSafeToMaintain = 'm',
   kSafeToRelease = 'x',        // No PG needs a disk that this epoch or an earlier one retired.
   kSafeMinSize = 'n',          // No PG of the pool with this id stops serving because of its higher `min_size`.
+  kFitsCapacity = 'c',         // The writes fill no daemon. The number is 0.
   kBootEpoch = 'b',            // The `up_from_epoch` of a named daemon.
   kHasReports = 'r',           // 1 if the map records a daemon's status report, otherwise 0.
   kGuardedRequestCount = 'w',  // The requests that have passed on status reports.
 
   // What the dry run adds to a precondition that depends on placement.
   kPlacementIndex = 'l',  // The last command that may have moved a PG.
+
+  // With kFitsCapacity: hash_key() of a record that only forced commands have written, which is not judged.
+  kForcedRecord = 'o',
 
   // What native code adds.
   kDeadline = 'd',     // The latest timestamp of the command.
@@ -48,6 +52,13 @@ enum class ClaimKind : char {
 
 constexpr uint64_t pack_pair(uint32_t first, uint32_t second) { return uint64_t{first} << 32 | second; }
 constexpr std::pair<uint32_t, uint32_t> unpack_pair(uint64_t number) { return {number >> 32, number & UINT32_MAX}; }
+
+// FNV-1a.
+constexpr uint64_t hash_key(std::string_view key) {
+  uint64_t hash = 14'695'981'039'346'656'037U;
+  for (const char byte : key) hash = (hash ^ static_cast<uint8_t>(byte)) * 1'099'511'628'211;
+  return hash;
+}
 
 class Claims {
  public:
@@ -68,8 +79,12 @@ class Claims {
 
   bool is_empty() const { return claims_.empty(); }
   bool contains(ClaimKind kind) const { return !list_numbers(kind).empty(); }
+  size_t get_count() const { return claims_.size(); }
   bool includes(const Claims& other) const { return std::ranges::includes(claims_, other.claims_); }
   void add_claim(ClaimKind kind, uint64_t number) { claims_.emplace(kind, number); }
+  void remove_claims(ClaimKind kind) {
+    claims_.erase(claims_.lower_bound({kind, 0}), claims_.upper_bound({kind, UINT64_MAX}));
+  }
 
   // Ascending.
   std::vector<uint64_t> list_numbers(ClaimKind kind) const {

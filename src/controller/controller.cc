@@ -9,6 +9,7 @@
 #include "base/generation.h"
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
+#include "controller/capacity_guard.h"
 #include "controller/liveness_tracker.h"
 #include "controller/notice_queue.h"
 #include "controller/peering_tracker.h"
@@ -82,6 +83,7 @@ class Controller {
         status_(
             loop, replica_.get_state(), records_, [this] { return tracker_.list_suspect_daemons(get_service_time()); },
             std::bind_front(&ReplicaClient::send_request, &replica_)),
+        capacity_(loop, replica_.get_state()),
         tick_timer_(loop) {
     tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   }
@@ -116,6 +118,7 @@ class Controller {
     if (std::exchange(has_placement_inputs_, has_inputs) == has_inputs) return false;
     peering_.set_cleanup_suspended(!has_inputs);
     status_.set_suspended(!has_inputs);
+    capacity_.set_suspended(!has_inputs);
     return true;
   }
 
@@ -128,6 +131,7 @@ class Controller {
       changed_keys.reset();
     peering_.add_epoch(replica_.get_state().records, replica_.get_state().epoch, changed_keys, get_service_time());
     status_.add_epoch(changed_keys, get_service_time());
+    capacity_.add_epoch(changed_keys);
   }
 
   void add_notice(feed::TimePoint now, const pb::DaemonNoticeBatch::Entry& entry, feed::TimePoint origin_time) {
@@ -149,6 +153,7 @@ class Controller {
     const feed::TimePoint now = os::BootClock::now();
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
+    if (batch.has_usage_summary()) return capacity_.set_summary(batch.usage_summary(), get_service_time());
     if (batch.has_daemon_delays()) slow_paths_.add_delays(message.source(), batch.daemon_delays(), get_service_time());
     if (relay_clocks_.add_batch(message.source(), batch, now, std::bind_front(&Controller::add_notice, this, now))) {
       pb::RelayQuery probe;
@@ -157,11 +162,13 @@ class Controller {
     }
     // The gateway reports a query without an answer as `unavailable`.
     if (!batch.has_query() || !is_leading() || !has_placement_inputs_) return;
-    status_.answer_query(batch.query(), [this, source = message.source()](pb::ControllerAnswer answer) {
+    const auto send_answer = [this, source = message.source()](pb::ControllerAnswer answer) {
       pb::GatewayMessage payload;
       *payload.mutable_controller_answer() = std::move(answer);
       replica_.answer_gateway(source, payload);
-    });
+    };
+    if (batch.query().checks_capacity()) return capacity_.answer_query(batch.query(), send_answer);
+    status_.answer_query(batch.query(), send_answer);
   }
 
   void handle_tick() {
@@ -178,6 +185,7 @@ class Controller {
       sources_.clear_notices();
       status_.clear_notices();
       peering_.clear_notices();
+      capacity_.clear_requests(now);
     }
     const bool is_scan_due = now >= next_scan_time_;
     if (is_scan_due) {
@@ -188,6 +196,7 @@ class Controller {
     }
     if (!is_leader) return;
     status_.advance_time(now);
+    capacity_.advance_time(status_.get_usage_model(), now);
     submit_sources(now);
     run_paced(next_failure_time_, [&] {
       const CommandBodies failures = tracker_.list_failures(now);
@@ -197,18 +206,38 @@ class Controller {
     if (!boots_.is_waiting_for_reply)
       run_paced(next_boot_time_, [&] { submit_due_commands(boots_, tracker_.list_boots(now)); });
     submit_peering_batch(now);
+    if (is_scan_due) plan_moves(now);
+    if (capacity_.take_permission_change() || is_scan_due) submit_moves();
     if (!is_scan_due) return;
     submit_due_commands(witness_changes_, tracker_.get_witness_changes(),
                         {.first_report_time = std::nullopt, .is_conclusive = true});
-    submit_due_commands(mark_outs_, tracker_.list_mark_outs(now));
     const int64_t expiry_time_ms = replica_.get_status().expiry_time_ms();
     submit_due_commands(expiries_, blocklist_expiry_.list_expiries(records_, expiry_time_ms, tick_time),
                         {.first_report_time = std::nullopt, .is_conclusive = true});
     status_.scan_reports(now);
     submit_due_commands(fullness_changes_, status_.list_fullness_changes());
-    const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);
-    submit_due_commands(pool_steps_, pool_stepper_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
     send_warnings(now);
+    send_usage_summary();
+  }
+
+  void plan_moves(ServiceTime now) {
+    capacity_.set_commands(CapacityGuard::CommandKind::kMarkOut, tracker_.list_mark_outs(now));
+    const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);
+    capacity_.set_commands(CapacityGuard::CommandKind::kPoolStep,
+                           pool_stepper_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
+  }
+
+  void submit_moves() {
+    submit_due_commands(mark_outs_, capacity_.list_permitted_commands(CapacityGuard::CommandKind::kMarkOut));
+    submit_due_commands(pool_steps_, capacity_.list_permitted_commands(CapacityGuard::CommandKind::kPoolStep));
+  }
+
+  void send_usage_summary() {
+    auto summary = capacity_.take_summary();
+    if (!summary) return;
+    pb::DaemonNoticeBatch payload;
+    *payload.mutable_usage_summary() = *std::move(summary);
+    replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_CONTROLLER, payload);
   }
 
   void request_beacons(ServiceTime now) {
@@ -221,8 +250,9 @@ class Controller {
   void send_warnings(ServiceTime now) {
     pb::GatewayMessage payload;
     pb::ControllerWarnings& message = *payload.mutable_controller_warnings();
-    for (const auto& warnings : {tracker_.list_warnings(now), status_.list_warnings(), peering_.list_warnings(now),
-                                 slow_paths_.list_warnings(records_, now), pool_stepper_.list_warnings(now)}) {
+    for (const auto& warnings :
+         {tracker_.list_warnings(now), status_.list_warnings(), peering_.list_warnings(now),
+          slow_paths_.list_warnings(records_, now), pool_stepper_.list_warnings(now), capacity_.list_warnings()}) {
       message.mutable_warnings()->Add(warnings.begin(), warnings.end());
     }
     for (const Pipeline* pipeline :
@@ -297,6 +327,7 @@ class Controller {
   SourceTracker sources_;
   SlowPaths slow_paths_;
   StatusMonitor status_;
+  CapacityGuard capacity_;
   PeeringTracker peering_{records_, status_.get_table()};
   PoolStepper pool_stepper_;
   BlocklistExpiry blocklist_expiry_;

@@ -349,19 +349,22 @@ bool LivenessTracker::is_boot_delayed(const fb::Daemon& daemon, ServiceTime now)
   return now - get_timers(daemon, now).state_start < backoff.get_delay(doubling_count);
 }
 
-CommandBodies LivenessTracker::list_mark_outs(ServiceTime now) const {
+std::vector<PlannedCommand> LivenessTracker::list_mark_outs(ServiceTime now) const {
   std::map<DaemonId, EpochNumber> due_boots;
   for (const auto& [id, timers] : timers_) {
     if (!timers.is_up && now - timers.out_timer_start >= settings_.down_out_interval)
       due_boots[id] = timers.up_from_epoch;
   }
-  CommandBodies bodies;
+  std::vector<PlannedCommand> commands;
   for (const auto& [id, up_from_epoch] : due_boots) {
     const fb::Daemon* daemon = find_daemon(id);
     if (daemon == nullptr || daemon->up() || !daemon->is_in() || is_flag_set("noout", *daemon)) continue;
-    bodies.push_back(json{{"type", "daemon.auto_out"}, {"id", id}, {"up_from_epoch", up_from_epoch}}.dump());
+    fb::DaemonT next = map::unpack_record(*daemon);
+    next.is_in = false;
+    commands.push_back({json{{"type", "daemon.auto_out"}, {"id", id}, {"up_from_epoch", up_from_epoch}}.dump(),
+                        fmt::to_string(id), map::make_daemon_key(id), map::encode_record(next)});
   }
-  return bodies;
+  return commands;
 }
 
 std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTime now) const {
@@ -422,8 +425,8 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
   name_daemons(held_ids_.noin, "mark_in_blocked", "stay out, because the flag noin applied when they booted",
                "run `clustermapctl daemon mark-in`, or `clustermapctl daemon mark-out` to keep them out");
   name_daemons(held_ids_.overdue_out, "mark_out_blocked",
-               "are down but stay in, because of the flag noout, because their whole rack is down or because too few "
-               "would be in",
+               "are down but stay in, because of the flag noout, because their whole rack is down, because too few "
+               "would be in or because others would be too full",
                "restart them, or run `clustermapctl daemon mark-out`");
   name_daemons(held_ids_.failed_out, "daemons_failed", "stayed down and were marked out automatically",
                "see `clustermapctl daemon list --down --out`, and restart, replace or remove them");

@@ -49,7 +49,7 @@ class LivenessTracker {
   std::vector<DaemonId> take_beacon_requests(ServiceTime now);
   // Call after list_failures().
   CommandBodies list_boots(ServiceTime now);
-  CommandBodies list_mark_outs(ServiceTime now) const;
+  std::vector<PlannedCommand> list_mark_outs(ServiceTime now) const;
   // Returns those of the last scan_daemons().
   const CommandBodies& get_witness_changes() const { return witness_changes_; }
   // Names each guard that holds a transition back. Call after the functions above.

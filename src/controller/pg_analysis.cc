@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/weight_check.h"
 #include "map/acting_requests.h"
 #include "map/copies.h"
 #include "net/event_loop.h"
@@ -196,13 +197,31 @@ std::vector<pb::DaemonUsage> PgAnalyzer::list_daemon_usage() const {
     usage.set_used_bytes(report->used_bytes);
     usage.set_capacity_bytes(report->capacity_bytes);
     usage.set_is_full(daemon->record->fullness() == fb::Fullness::Full);
+    const auto modeled = usage_model_->daemons.find(id);
+    usage.set_projected_bytes(modeled == usage_model_->daemons.end() ? report->used_bytes
+                                                                     : modeled->second.projected_bytes);
   }
   return daemons;
 }
 
-PgAnalysis PgAnalyzer::compute_analysis() {
+void PgAnalyzer::update_usage_model(bool examines_pgs, bool are_reports_pending) {
+  // If every report has expired, the disks are as full as they were.
+  if (!has_reports() && has_recorded_reports_ && usage_model_ != nullptr && usage_model_->is_complete) return;
+  UsageModel model = examines_pgs && has_reports() ? build_usage_model(*this, usage_model_.get()) : UsageModel();
+  model.is_complete = !are_reports_pending || std::ranges::none_of(daemons_, [](const auto& entry) {
+    const Daemon& daemon = entry.second;
+    return daemon.report == nullptr && daemon.record->up() && daemon.record->fullness() != fb::Fullness::Unreported;
+  });
+  usage_model_ = std::make_shared<const UsageModel>(std::move(model));
+}
+
+PgAnalysis PgAnalyzer::compute_analysis(bool are_reports_pending) {
   const bool examines_pgs = (has_reports() || has_failed_daemon_) && try_update_pgs();
-  PgAnalysis analysis{.daemons = list_daemon_usage(), .expects_reports = expects_reports()};
+  update_usage_model(examines_pgs, are_reports_pending);
+  PgAnalysis analysis{.daemons = list_daemon_usage(),
+                      .usage_model = usage_model_,
+                      .weight_mismatches = list_weight_mismatches(*this),
+                      .expects_reports = expects_reports()};
   for (const auto& [id, pool] : pools_) {
     PoolAnalysis& entry = analysis.pools[id];
     if (examines_pgs) entry = sum_pgs(pool, analysis.oldest_needed_epoch);
@@ -210,6 +229,8 @@ PgAnalysis PgAnalyzer::compute_analysis() {
     usage.set_name(pool.record->name()->str());
     usage.set_quota_bytes(pool.record->quota_bytes());
     usage.set_is_full(pool.record->is_full());
+    if (const auto sizes = usage_model_->pools.find(id); sizes != usage_model_->pools.end())
+      usage.set_copy_bytes(sizes->second.get_mean_copy_bytes());
     if (pool.is_unused) {
       usage.set_unplaced_count(examines_pgs ? std::ranges::count(pool.pgs, map::kNoDaemon, &PgSummary::primary_id)
                                             : pool.record->pg_count());

@@ -4,6 +4,7 @@
 
 #include "controller/placement_table.h"
 #include "controller/status_table.h"
+#include "controller/usage_model.h"
 
 // Compares the status reports with the placement of every PG.
 // A PG's report counts if its current primary made it since its latest boot.
@@ -21,7 +22,9 @@ struct PoolAnalysis {
 struct PgAnalysis {
   std::map<PoolId, PoolAnalysis> pools{};
   std::vector<pb::DaemonUsage> daemons{};
-  bool expects_reports = false;  // Some daemon has reported, now or to an earlier leader.
+  std::shared_ptr<const UsageModel> usage_model{};
+  std::vector<std::string> weight_mismatches{};  // See list_weight_mismatches().
+  bool expects_reports = false;                  // Some daemon has reported, now or to an earlier leader.
   // The first epoch that a PG may need in order to peer. UINT64_MAX if all are clean, or if no reports are expected.
   EpochNumber oldest_needed_epoch = UINT64_MAX;
 };
@@ -57,7 +60,8 @@ class PgAnalyzer {
   void set_inputs(RecordSet records, StatusTable table, EpochNumber epoch = 0, std::set<DaemonId> failed_ids = {});
   // Brings get_placements() and Pool::pgs up to date with the inputs. Returns false if there are too many PGs.
   bool try_update_pgs();
-  PgAnalysis compute_analysis();
+  // With `are_reports_pending`, a missing report may only be on its way.
+  PgAnalysis compute_analysis(bool are_reports_pending = false);
 
   const RecordSet& get_records() const { return records_; }
   const PlacementTable& get_placements() const { return placements_; }
@@ -90,6 +94,7 @@ class PgAnalyzer {
   DaemonFilter find_changed_reports() const;
   PgSummary summarize_pg(const fb::Pool& pool, const map::Placement& placement, const PgSummary& previous) const;
   std::vector<pb::DaemonUsage> list_daemon_usage() const;
+  void update_usage_model(bool examines_pgs, bool are_reports_pending);
 
   RecordSet records_;
   StatusTable table_;
@@ -102,6 +107,7 @@ class PgAnalyzer {
   bool has_peering_daemon_ = false;
 
   PlacementTable placements_;
+  std::shared_ptr<const UsageModel> usage_model_;  // Of the last compute_analysis().
   // As of the last try_update_pgs().
   StatusTable examined_table_;
   EpochNumber examined_epoch_ = 0;

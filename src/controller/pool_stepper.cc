@@ -5,6 +5,7 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
+#include "map/keys.h"
 #include "map/pool_cleanup.h"
 #include "map/record_codec.h"
 
@@ -14,17 +15,20 @@ namespace {
 // A step moves at most this fraction of a pool's PGs.
 constexpr uint32_t kStepDivisor = 20;
 
-nlohmann::json make_step_command(const fb::Pool& pool) {
+PlannedCommand make_step_command(const fb::Pool& pool) {
+  fb::PoolT next = map::unpack_record(pool);
   nlohmann::json command{{"name", pool.name()->str()}, {"if_version", pool.version()}};
   if (pool.placement_pg_count() != 0) {
     command["type"] = "pool.advance_split";
-    command["placement_pg_count"] = compute_split_step(pool.placement_pg_count(), pool.pg_count());
+    command["placement_pg_count"] = next.placement_pg_count =
+        compute_split_step(pool.placement_pg_count(), pool.pg_count());
   } else {
     command["type"] = "pool.release_pgs";
-    command["pinned_pg_count"] =
+    command["pinned_pg_count"] = next.pinned_pg_count =
         pool.pinned_pg_count() - std::clamp(pool.pg_count() / kStepDivisor, 1U, pool.pinned_pg_count());
   }
-  return command;
+  return {command.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), next.name,
+          map::make_pool_key(pool.id()), map::encode_record(next)};
 }
 
 CommandBodies list_cleanups(const RecordReader& records) {
@@ -54,10 +58,11 @@ uint32_t compute_split_step(uint32_t placement_pg_count, uint32_t pg_count) {
   return next_pg;
 }
 
-CommandBodies PoolStepper::list_steps(const RecordReader& records, EpochNumber epoch, const CleanCheck& is_clean,
-                                      ServiceTime now) {
+std::vector<PlannedCommand> PoolStepper::list_steps(const RecordReader& records, EpochNumber epoch,
+                                                    const CleanCheck& is_clean, ServiceTime now) {
   pinned_pgs_.check_pgs(records);
-  CommandBodies bodies = list_cleanups(records);
+  std::vector<PlannedCommand> commands;
+  for (std::string& body : list_cleanups(records)) commands.push_back({std::move(body)});
   const auto previous_steps = std::exchange(steps_, {});
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
@@ -72,10 +77,10 @@ CommandBodies PoolStepper::list_steps(const RecordReader& records, EpochNumber e
       step.time = previous->second.time;
     }
     if (!is_clean(pool->id(), step.epoch)) return true;
-    bodies.push_back(make_step_command(*pool).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    commands.push_back(make_step_command(*pool));
     return true;
   });
-  return bodies;
+  return commands;
 }
 
 std::vector<pb::ReplicaStatus::Warning> PoolStepper::list_warnings(ServiceTime now) const {

@@ -25,7 +25,8 @@ class PoolStepper {
 
   // Call it about once per second; `epoch` is that of `records`. Returns each command until the records show its
   // effect.
-  CommandBodies list_steps(const RecordReader& records, EpochNumber epoch, const CleanCheck& is_clean, ServiceTime now);
+  std::vector<PlannedCommand> list_steps(const RecordReader& records, EpochNumber epoch, const CleanCheck& is_clean,
+                                         ServiceTime now);
   std::vector<pb::ReplicaStatus::Warning> list_warnings(ServiceTime now) const;
 
  private:

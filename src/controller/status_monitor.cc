@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/copy_guard.h"
+#include "controller/join_names.h"
+#include "map/capacity_thresholds.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
@@ -20,13 +22,6 @@ constexpr ptrdiff_t kMaxQueryCount = 1024;
 // A daemon reports at least every 5 s.
 constexpr ServiceTime kReportArrivalTime{6000};
 constexpr ServiceTime kReadRetryDelay{5000};
-constexpr size_t kMaxNamedCount = 5;
-
-std::string join_names(const std::vector<std::string>& names) {
-  const size_t count = std::min(names.size(), kMaxNamedCount);
-  const std::string text = fmt::format("{}", fmt::join(std::span(names).first(count), ", "));
-  return count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - count);
-}
 
 }  // namespace
 
@@ -91,7 +86,7 @@ void StatusMonitor::start_analysis() {
         analyzer_.set_inputs(records, table, context.epoch, failed_ids);
         track_unpeered_pgs(context.versions);
         auto answer = query ? check_copies(analyzer_, *query, context) : std::nullopt;
-        return std::pair(analyzer_.compute_analysis(), std::move(answer));
+        return std::pair(analyzer_.compute_analysis(context.are_reports_pending), std::move(answer));
       },
       [this, usage_query_ids, query, listening_time, term = term_, start_time = now_,
        epoch = state_.epoch](auto result) {
@@ -99,7 +94,7 @@ void StatusMonitor::start_analysis() {
         if (term != term_) return;
         analysis_ = std::move(result.first);
         analysis_listening_time_ = listening_time;
-        pg_reader_.set_analysis(analysis_, epoch, kFullRatio);
+        pg_reader_.set_analysis(analysis_, epoch, map::read_capacity_thresholds(records_).full_percent / 100.0);
         resume_time_ = now_ + std::min<ServiceTime>(kIdleTimeFactor * (now_ - start_time), std::chrono::seconds(1));
         if (query) send_answer(query->query_id(), std::move(result.second));
         for (const uint64_t id : usage_query_ids) send_answer(id, make_usage_answer(analysis_));
@@ -135,12 +130,14 @@ std::optional<bool> StatusMonitor::evaluate_pool_fullness(const fb::Pool& pool, 
 }
 
 CommandBodies StatusMonitor::list_fullness_changes() const {
+  const uint32_t full_percent = map::read_capacity_thresholds(records_).full_percent;
   CommandBodies bodies;
   for (const auto& [id, report] : table_.get_reports()) {
     const auto* daemon = map::find_decoded<fb::Daemon>(records_, map::make_daemon_key(id));
     if (daemon == nullptr || !daemon->up() || daemon->up_from_epoch() != report->up_from_epoch) continue;
     const bool was_full = daemon->fullness() == fb::Fullness::Full;
-    const bool is_full = report->get_used_ratio() >= (was_full ? kAvailableRatio : kFullRatio);
+    const bool is_full =
+        report->get_used_ratio() >= (full_percent - (was_full ? map::kFullHysteresisPercent : 0)) / 100.0;
     if (is_full == was_full && daemon->fullness() != fb::Fullness::Unreported) continue;
     bodies.push_back(fmt::format(R"({{"type":"daemon.set_full","id":{},"up_from_epoch":{},"full":{}}})", id,
                                  daemon->up_from_epoch(), is_full));
@@ -185,16 +182,21 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
     add_warning("pgs_unreported", "PGs have no current status report", list_pg_counts(&pb::PoolUsage::unreported_count),
                 "check their primaries; until they report, `clustermapctl safe-to-stop` answers no");
   }
+  const uint32_t nearly_full_percent = map::read_capacity_thresholds(records_).nearly_full_percent;
   std::vector<std::string> full_ids;
   std::vector<std::string> nearly_full_ids;
   for (const auto& [id, report] : table_.get_reports()) {
     const auto* daemon = map::find_decoded<fb::Daemon>(records_, map::make_daemon_key(id));
-    if (daemon == nullptr || report->get_used_ratio() < kNearlyFullRatio) continue;
-    (daemon->fullness() == fb::Fullness::Full ? full_ids : nearly_full_ids).push_back(fmt::to_string(id));
+    const bool is_full = daemon != nullptr && daemon->fullness() == fb::Fullness::Full;
+    if (is_full || (daemon != nullptr && report->get_used_ratio() >= nearly_full_percent / 100.0))
+      (is_full ? full_ids : nearly_full_ids).push_back(fmt::to_string(id));
   }
   const char* capacity_remedy = "add capacity, or lower their weight with `clustermapctl daemon reweight`";
   add_warning("daemons_full", "daemons are full", full_ids, capacity_remedy);
-  add_warning("daemons_nearly_full", "daemons are over 85% full", nearly_full_ids, capacity_remedy);
+  add_warning("daemons_nearly_full", fmt::format("daemons are over {}% full", nearly_full_percent), nearly_full_ids,
+              capacity_remedy);
+  add_warning("weight_mismatch", "weights contradict the reported capacities", analysis_.weight_mismatches,
+              "correct them with `clustermapctl daemon fill ID --weight TIB`");
   std::vector<std::string> full_pools;
   for (const auto& [id, pool] : analysis_.pools) {
     if (pool.usage.is_full()) full_pools.push_back(pool.usage.name());

@@ -16,11 +16,6 @@ namespace clustermap::controller {
 // Whatever examines every PG runs on a thread of its own, so that it delays no failure report.
 class StatusMonitor {
  public:
-  static constexpr double kNearlyFullRatio = 0.85;
-  static constexpr double kFullRatio = 0.95;
-  // A full daemon stays full down to this ratio.
-  static constexpr double kAvailableRatio = 0.93;
-
   // See LivenessTracker::list_suspect_daemons().
   using SuspectSource = std::function<SuspectDaemons()>;
 
@@ -57,6 +52,8 @@ class StatusMonitor {
   void advance_time(ServiceTime now);
 
   const StatusTable& get_table() const { return table_; }
+  // Null before the first analysis.
+  const std::shared_ptr<const UsageModel>& get_usage_model() const { return analysis_.usage_model; }
   // Whether every PG of the pool was reported clean, where its data belongs, at `min_epoch` or later.
   bool is_pool_clean(PoolId pool_id, EpochNumber min_epoch) const;
   // See PgAnalysis. Absent until the reports can have arrived.

@@ -13,6 +13,13 @@ namespace clustermap::controller {
 using ServiceTime = std::chrono::milliseconds;
 // JSON bodies of internal commands.
 using CommandBodies = std::vector<std::string>;
+// An internal command with the record that it writes, for the CapacityGuard.
+struct PlannedCommand {
+  std::string body;
+  std::string subject{};  // The daemon's id or the pool's name.
+  std::string key{};      // Empty if the command moves no data.
+  std::string value{};
+};
 
 // The daemons that the map shows as up, but whose copies may be gone.
 struct SuspectDaemons {

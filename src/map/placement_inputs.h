@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <tuple>
 
 #include "map/keys.h"
@@ -30,6 +32,25 @@ inline bool has_same_rule(const fb::Pool* left, const fb::Pool* right) {
                       pool.pinned_failure_domain());
   };
   return left != nullptr && right != nullptr && get_rule(*left) == get_rule(*right);
+}
+
+inline bool has_same_daemons(const fb::Override* left, const fb::Override* right) {
+  return left != nullptr && right != nullptr && left->is_pinned() == right->is_pinned() &&
+         std::equal(left->daemons()->begin(), left->daemons()->end(), right->daemons()->begin(),
+                    right->daemons()->end());
+}
+
+// Whether changing the record of `key` from `previous` to `current` may change where stored data belongs. Creating or
+// deleting a pool does not.
+inline bool may_move_data(std::string_view key, std::optional<std::string_view> previous,
+                          std::optional<std::string_view> current) {
+  const auto has_changed = [&]<typename Table>(bool (*is_same)(const Table*, const Table*)) {
+    return previous != current &&
+           (!previous || !current || !is_same(decode_record<Table>(*previous), decode_record<Table>(*current)));
+  };
+  if (key.starts_with(kDaemonPrefix)) return has_changed(has_same_position);
+  if (key.starts_with(kOverridePrefix)) return has_changed(has_same_daemons);
+  return key.starts_with(kPoolPrefix) && previous && current && has_changed(has_same_rule);
 }
 
 }  // namespace clustermap::map

@@ -77,7 +77,8 @@ inline constexpr std::array<std::string_view, 6> kRoleNames = {"reader", "orches
 inline constexpr std::array<std::string_view, 3> kFailureDomainNames = {"host", "rack", "site"};
 inline constexpr std::array<std::string_view, 3> kAccessNames = {"r", "w", "rw"};
 inline constexpr std::array<std::string_view, 3> kSectionNames = {"topology", "pools", "access"};
-inline constexpr std::array<std::string_view, 5> kFlagNames = {"noout", "nodown", "noup", "noin", "pause"};
+inline constexpr std::array<std::string_view, 8> kFlagNames = {"noout", "nodown",     "noup",      "noin",
+                                                               "pause", "nobackfill", "norecover", "autobalance"};
 
 // Indexed by fb::DownReason.
 inline constexpr std::array<std::string_view, 7> kDownReasonNames = {

@@ -111,12 +111,14 @@ class Execution {
   Status apply_commands() {
     if (is_batch_) RETURN_IF_ERROR(replace_checkpoint(transaction_, document_));
     ChangeGuard guard(transaction_, is_batch_);
+    CapacityPrecondition capacity;
     for (size_t index = 0; index < commands_.size(); ++index) {
       const bool is_exempt = is_exempt_from_guard(commands_[index]);
       if (is_exempt) RETURN_IF_ERROR(guard.check_changes());
       if (is_batch_) set_batch_index(index);
       Status status = apply_command(*commands_[index].type, *commands_[index].fields);
       guard.record_command(is_exempt);
+      capacity.record_command(transaction_, is_exempt);
       if (status) continue;
       RETURN_IF_ERROR(finish_batch());
       if (is_batch_) set_batch_index(index);
@@ -125,6 +127,7 @@ class Execution {
     RETURN_IF_ERROR(finish_batch());
     RETURN_IF_ERROR(guard.check_changes());
     RETURN_IF_ERROR(check_relay_count(transaction_));
+    capacity.add_claims(transaction_);
     if (is_batch_) transaction_.restore_unchanged_versions();
     return remove_deleted_acting_daemons(transaction_);
   }

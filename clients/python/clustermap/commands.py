@@ -328,7 +328,7 @@ class PoolRevokeGrants(TypedDict):
     force: NotRequired[bool]
 
 
-FlagName = Literal["noout", "nodown", "noup", "noin", "pause"]
+FlagName = Literal["noout", "nodown", "noup", "noin", "pause", "nobackfill", "norecover", "autobalance"]
 
 
 class FlagSet(TypedDict):

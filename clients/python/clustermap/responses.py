@@ -495,6 +495,7 @@ class SafeToStop(State):
 class PoolUsage(TypedDict):
     name: str
     used_bytes: int
+    copy_bytes: int
     quota_bytes: int
     clean_pg_count: int
     degraded_pg_count: int
@@ -509,6 +510,7 @@ class DaemonUsage(TypedDict):
     id: int
     used_bytes: int
     capacity_bytes: int
+    projected_bytes: int
     full: bool
 
 

@@ -6,6 +6,8 @@
 #include "base/check.h"
 #include "base/section.h"
 #include "compat/command_traits.h"
+#include "map/capacity_thresholds.h"
+#include "map/placement_inputs.h"
 #include "module/abi.h"
 #include "records/sha256.h"
 
@@ -22,6 +24,7 @@ pb::CommandError make_command_error(const Error& error) {
   pb::CommandError encoded;
   encoded.set_code(get_name(error.code));
   encoded.set_message(error.message);
+  encoded.set_field(error.field);
   encoded.set_retryable(is_retryable(error.code));
   return encoded;
 }
@@ -41,8 +44,22 @@ pb::ControllerQuery make_risk_query(const abi::Claims& preconditions, const pb::
   query.set_needs_evidence(query.release_epoch() + query.stopped_ids_size() + query.destroyed_ids_size() +
                                query.maintained_ids_size() + query.min_size_pool_ids_size() >
                            0);
+  if (!query.needs_evidence()) return query;
   for (const pb::Write& write : result.writes()) {
     if (contains_key(to_mask(Section::kTopology) | to_mask(Section::kPools), write.key())) *query.add_writes() = write;
+  }
+  return query;
+}
+
+pb::ControllerQuery make_capacity_query(const abi::Claims& preconditions, const pb::InvocationResult& result) {
+  pb::ControllerQuery query;
+  if (!preconditions.contains(ClaimKind::kFitsCapacity)) return query;
+  query.set_checks_capacity(true);
+  const std::vector<uint64_t> forced_hashes = preconditions.list_numbers(ClaimKind::kForcedRecord);
+  for (const pb::Write& write : result.writes()) {
+    if (!map::is_placement_key(write.key()) && write.key() != map::kCapacityThresholdsKey) continue;
+    const bool is_forced = std::ranges::binary_search(forced_hashes, abi::hash_key(write.key()));
+    *(is_forced ? query.add_forced_writes() : query.add_writes()) = write;
   }
   return query;
 }
@@ -113,14 +130,20 @@ Effect CommandAdmission::handle_dry_run(pb::Invocation& invocation, const pb::In
   if (result->has_traits()) *command_.mutable_traits() = result->traits();
   command_.set_fuel_limit(result->fuel_limit());
   command_.set_published_bytes(result->published_bytes());
-  command_.set_may_move_pg(result->may_move_pg() && result->preconditions().empty());
   return check_preconditions(*result, invocation.timestamp_ms());
 }
 
 Effect CommandAdmission::check_preconditions(const pb::InvocationResult& result, int64_t timestamp_ms) {
-  const abi::Claims preconditions(result.preconditions());
-  if (!preconditions.is_empty() || submission_count_ > 0) risk_query_ = make_risk_query(preconditions, result);
-  if (!preconditions.is_empty()) command_.set_evidence(result.preconditions() + abi::encode_deadline(timestamp_ms));
+  abi::Claims preconditions(result.preconditions());
+  if (!preconditions.is_empty() || submission_count_ > 0) {
+    risk_query_ = make_risk_query(preconditions, result);
+    capacity_query_ = make_capacity_query(preconditions, result);
+  }
+  preconditions.remove_claims(ClaimKind::kForcedRecord);
+  // The check of capacity does not become stale, so such a command waits for a guarded one like any other.
+  command_.set_may_move_pg(result.may_move_pg() &&
+                           preconditions.get_count() == (capacity_query_.checks_capacity() ? 1 : 0));
+  if (!preconditions.is_empty()) command_.set_evidence(preconditions.encode() + abi::encode_deadline(timestamp_ms));
   FeatureMask features = 0;
   for (const uint64_t number : preconditions.list_numbers(ClaimKind::kFeatureSupported)) {
     features |= to_mask(static_cast<Feature>(number % 64));
@@ -135,19 +158,28 @@ Effect CommandAdmission::handle_feature_gap(const Result<std::string>& gap) {
 }
 
 Effect CommandAdmission::check_risks() {
-  if (!risk_query_.needs_evidence()) return submit_command();
+  if (!risk_query_.needs_evidence()) return check_capacity();
   // The controller must know every daemon that an acknowledged command has taken out of service.
   CHECK_INVARIANT(options_.is_current);
   return enter_state(State::kRiskCheck, QueryController{std::exchange(risk_query_, {})});
 }
 
+// It is the last check, because the controller reserves what it permits.
+Effect CommandAdmission::check_capacity() {
+  if (!capacity_query_.checks_capacity()) return submit_command();
+  capacity_query_.set_is_preview(options_.is_preview);
+  return enter_state(State::kCapacityCheck, QueryController{std::exchange(capacity_query_, {})});
+}
+
 Effect CommandAdmission::handle_controller_answer(const Result<pb::ControllerAnswer>& answer) {
-  CHECK_INVARIANT(state_ == State::kRiskCheck);
+  CHECK_INVARIANT(state_ == State::kRiskCheck || state_ == State::kCapacityCheck);
   if (!answer) return refuse_command(answer.error());
-  if (!answer->risks().empty())
-    return deny_command(fmt::format("this is not safe ({})", fmt::join(answer->risks(), "; ")));
+  if (!answer->risks().empty()) {
+    return deny_command(fmt::format("this is not safe ({})", fmt::join(answer->risks(), "; ")),
+                        state_ == State::kCapacityCheck ? "capacity" : "");
+  }
   command_.mutable_evidence()->append(answer->evidence());
-  return submit_command();
+  return check_capacity();
 }
 
 Effect CommandAdmission::submit_command() {
@@ -184,12 +216,12 @@ Effect CommandAdmission::handle_timer() {
   return enter_state(State::kReadBarrier, WaitForReadBarrier{});
 }
 
-Effect CommandAdmission::deny_command(const std::string& risk) {
+Effect CommandAdmission::deny_command(const std::string& risk, std::string field) {
   if (submission_count_ > 0 && !command_.evidence().empty()) {
     command_.set_evidence(abi::kDenialPrefix + risk);
     return submit_command();
   }
-  const Error error{ErrorCode::kUnsafeChange, risk + "; set \"force\": true to proceed"};
+  const Error error{ErrorCode::kUnsafeChange, risk + "; set \"force\": true to proceed", std::move(field)};
   if (!options_.is_preview) return refuse_command(error);
   Finish outcome;
   *outcome.answer.mutable_result()->mutable_error() = make_command_error(error);

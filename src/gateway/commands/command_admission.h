@@ -93,6 +93,7 @@ class CommandAdmission {
     kDryRun,
     kFeatureCheck,
     kRiskCheck,
+    kCapacityCheck,
     kSubmission,
     kBackoff,
     kResultLookup,
@@ -103,8 +104,9 @@ class CommandAdmission {
   Effect start_dry_run();
   Effect check_preconditions(const pb::InvocationResult& result, int64_t timestamp_ms);
   Effect check_risks();
+  Effect check_capacity();
   Effect submit_command();
-  Effect deny_command(const std::string& risk);
+  Effect deny_command(const std::string& risk, std::string field = {});
   Effect refuse_command(const Error& error);
   Effect refuse_command(pb::CommandError error, pb::InvocationResult::Verdict verdict);
   Effect finish(Finish outcome) { return enter_state(State::kFinished, std::move(outcome)); }
@@ -113,10 +115,11 @@ class CommandAdmission {
   Clock::time_point start_time_;
   State state_ = State::kNew;
   int submission_count_ = 0;
-  pb::Command command_;             // In kDryRun, the effect has it.
-  pb::ControllerQuery risk_query_;  // Of the latest dry run.
-  std::string preview_;             // The response of a preview's dry run.
-  Finish refusal_;                  // In kResultLookup.
+  pb::Command command_;                 // In kDryRun, the effect has it.
+  pb::ControllerQuery risk_query_;      // Of the latest dry run.
+  pb::ControllerQuery capacity_query_;  // Likewise.
+  std::string preview_;                 // The response of a preview's dry run.
+  Finish refusal_;                      // In kResultLookup.
 };
 
 }  // namespace clustermap::gateway

@@ -9,21 +9,26 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Readers, commands and barriers each have their own limit, so that none can displace another.
+// Readers, commands, checks of capacity and barriers each have their own limit, so that none can displace another.
 constexpr ptrdiff_t kMaxReaderQueryCount = 64;
 constexpr ptrdiff_t kMaxCommandQueryCount = 256;
+constexpr ptrdiff_t kMaxCapacityQueryCount = 1024;
 constexpr auto kTimeout = 10s;
 constexpr Backoff kRepeatBackoff{250ms, 1s};
 
-bool has_priority(const pb::ControllerQuery& query) { return query.needs_evidence() || query.has_peering(); }
+ptrdiff_t get_query_limit(const pb::ControllerQuery& query) {
+  if (query.checks_capacity()) return kMaxCapacityQueryCount;
+  return query.needs_evidence() || query.has_peering() ? kMaxCommandQueryCount : kMaxReaderQueryCount;
+}
 
 }  // namespace
 
 void ControllerQueries::start_query(pb::ControllerQuery query, AnswerHandler on_answer) {
-  const ptrdiff_t max_count = has_priority(query) ? kMaxCommandQueryCount : kMaxReaderQueryCount;
+  const ptrdiff_t max_count = get_query_limit(query);
   const auto has_same_kind = [&](const auto& entry) {
     const pb::ControllerQuery& other = entry.second.message.query();
-    return other.needs_evidence() == query.needs_evidence() && other.has_peering() == query.has_peering();
+    return other.needs_evidence() == query.needs_evidence() && other.has_peering() == query.has_peering() &&
+           other.checks_capacity() == query.checks_capacity();
   };
   if (std::ranges::count_if(queries_, has_same_kind) >= max_count) {
     return on_answer(Error{ErrorCode::kOverloaded,

@@ -40,6 +40,7 @@ Json describe_usage(const pb::ControllerAnswer& answer) {
   for (const pb::PoolUsage& pool : answer.pools()) {
     pools.push_back({{"name", pool.name()},
                      {"used_bytes", pool.byte_count()},
+                     {"copy_bytes", pool.copy_bytes()},
                      {"quota_bytes", pool.quota_bytes()},
                      {"full", pool.is_full()},
                      {"clean_pg_count", pool.clean_count()},
@@ -54,6 +55,7 @@ Json describe_usage(const pb::ControllerAnswer& answer) {
     daemons.push_back({{"id", daemon.id()},
                        {"used_bytes", daemon.used_bytes()},
                        {"capacity_bytes", daemon.capacity_bytes()},
+                       {"projected_bytes", daemon.projected_bytes()},
                        {"full", daemon.is_full()}});
   }
   return {{"has_reports", answer.expects_reports()}, {"pools", std::move(pools)}, {"daemons", std::move(daemons)}};

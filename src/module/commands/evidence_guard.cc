@@ -1,6 +1,7 @@
 #include "module/commands/evidence_guard.h"
 
 #include <charconv>
+#include <set>
 
 #include "map/copies.h"
 #include "map/placement_inputs.h"
@@ -102,6 +103,31 @@ void require_safety(Transaction& transaction, const Command& command, ClaimKind 
 void require_up_daemons(Transaction& transaction, const Command& command, PoolId pool_id) {
   if (!command.is_forced && read_totals(transaction).up_count > 0)
     transaction.preconditions.add_claim(ClaimKind::kSafeMinSize, pool_id);
+}
+
+void CapacityPrecondition::record_command(const Transaction& transaction, bool is_exempt) {
+  is_exempt_.resize(transaction.get_changes().size(), is_exempt);
+}
+
+void CapacityPrecondition::add_claims(Transaction& transaction) const {
+  const auto changes = transaction.get_changes();
+  const auto is_judged = [&](size_t index) {
+    return !is_exempt_[index] &&
+           map::may_move_data(changes[index].key, changes[index].previous_value, changes[index].value);
+  };
+  size_t index = 0;
+  while (index < is_exempt_.size() && !is_judged(index)) ++index;
+  if (index == is_exempt_.size() || read_totals(transaction).reporting_count == 0) return;
+  transaction.preconditions.add_claim(ClaimKind::kFitsCapacity, 0);
+  if (transaction.get_header().operation == abi::Operation::kApply || std::ranges::count(is_exempt_, true) == 0) return;
+  std::set<std::string_view> judged_keys;
+  for (; index < is_exempt_.size(); ++index) {
+    if (is_judged(index)) judged_keys.insert(changes[index].key);
+  }
+  for (const Transaction::Change& change : changes) {
+    if (map::is_placement_key(change.key) && !judged_keys.contains(change.key))
+      transaction.preconditions.add_claim(ClaimKind::kForcedRecord, abi::hash_key(change.key));
+  }
 }
 
 Status check_preconditions(Transaction& transaction) {

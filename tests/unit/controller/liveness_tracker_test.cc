@@ -488,7 +488,9 @@ TEST_F(Liveness, DownBecomesOutAfterTenMinutesUnlessNooutIsSet) {
   advance_time(599s);
   EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
   advance_time(1s);
-  EXPECT_THAT(tracker.list_mark_outs(now), ElementsAre(R"({"id":0,"type":"daemon.auto_out","up_from_epoch":5})"));
+  EXPECT_THAT(
+      tracker.list_mark_outs(now),
+      ElementsAre(testing::Field(&PlannedCommand::body, R"({"id":0,"type":"daemon.auto_out","up_from_epoch":5})")));
   records.put_record(map::make_flag_key("noout", "host:host0"), "");
   EXPECT_THAT(tracker.list_mark_outs(now), IsEmpty());
 }

@@ -27,8 +27,10 @@ class SplitTest : public PeeringTest {
     return moved_count;
   }
   controller::CommandBodies list_steps(EpochNumber clean_epoch) {
-    return stepper.list_steps(
-        map.records, get_epoch(), [=](PoolId, EpochNumber epoch) { return epoch <= clean_epoch; }, now);
+    const auto is_clean = [=](PoolId, EpochNumber epoch) { return epoch <= clean_epoch; };
+    controller::CommandBodies bodies;
+    for (const auto& step : stepper.list_steps(map.records, get_epoch(), is_clean, now)) bodies.push_back(step.body);
+    return bodies;
   }
 
   controller::PoolStepper stepper;

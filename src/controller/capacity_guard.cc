@@ -1,0 +1,262 @@
+#include "controller/capacity_guard.h"
+
+#include <fmt/format.h>
+
+#include "base/evidence.h"
+#include "controller/join_names.h"
+#include "map/placement_inputs.h"
+#include "protocol/epoch_codec.h"
+
+namespace clustermap::controller {
+namespace {
+
+constexpr size_t kMaxQueryCount = 8192;
+constexpr ServiceTime kSummaryLifetime{30'000};
+// A summary has 11 bytes for each daemon, and shares its connections with the log.
+constexpr size_t kSummaryDaemonsPerSecond = 4000;
+// Commands that do not fit use at most a quarter of the thread's time.
+constexpr int kIdleTimeFactor = 3;
+
+std::optional<std::string_view> get_value(const pb::Write& write) {
+  return write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt;
+}
+
+}  // namespace
+
+void CapacityGuard::add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys) {
+  const auto is_superseded = [this](const auto& entry) {
+    const std::optional<std::string_view> value = state_.records.find_record(entry.first);
+    const std::optional<std::string>& replaced_value = entry.second.replaced_value;
+    return value.has_value() != replaced_value.has_value() || map::may_move_data(entry.first, replaced_value, value);
+  };
+  if (!changed_keys) {
+    std::erase_if(reservations_, is_superseded);
+  } else if (!reservations_.empty()) {
+    for (const std::string_view key : *changed_keys) {
+      const auto entry = reservations_.find(key);
+      if (entry != reservations_.end() && is_superseded(*entry)) reservations_.erase(entry);
+    }
+  }
+  start_judgement();
+}
+
+void CapacityGuard::advance_time(std::shared_ptr<const UsageModel> model, ServiceTime now) {
+  model_ = std::move(model);
+  now_ = now;
+  if (model_ != nullptr && model_->is_complete) summary_.reset();
+  for (; !gateway_requests_.empty() && gateway_requests_.front().deadline <= now; gateway_requests_.pop_front())
+    open_query_ids_.erase(gateway_requests_.front().query.query_id());
+  start_judgement();
+}
+
+void CapacityGuard::clear_requests(ServiceTime now) {
+  now_ = now;
+  if (model_ == nullptr && open_query_ids_.empty() && commands_.empty()) return;
+  if (const auto model = std::exchange(model_, nullptr); model != nullptr && model->is_complete)
+    set_summary(encode_summary(*model), now);
+  gateway_requests_.clear();
+  command_requests_.clear();
+  open_query_ids_.clear();
+  reservations_.clear();
+  commands_.clear();
+  ++term_;
+  background_.run_task([this] { return (projection_ = {}, true); }, [](bool) {});
+}
+
+void CapacityGuard::set_summary(const pb::UsageSummary& summary, ServiceTime now) {
+  if (model_ != nullptr && model_->is_complete) return;
+  summary_ = std::make_shared<const UsageModel>(decode_summary(summary));
+  summary_time_ = now;
+}
+
+std::optional<pb::UsageSummary> CapacityGuard::take_summary() {
+  if (model_ == nullptr || !model_->is_complete || model_->daemons.empty() ||
+      now_ < summary_time_ + std::chrono::seconds(model_->daemons.size() / kSummaryDaemonsPerSecond)) {
+    return std::nullopt;
+  }
+  summary_time_ = now_;
+  return encode_summary(*model_);
+}
+
+std::shared_ptr<const UsageModel> CapacityGuard::select_model() const {
+  if (model_ != nullptr && model_->is_complete) return model_;
+  return now_ - summary_time_ < kSummaryLifetime ? summary_ : nullptr;
+}
+
+void CapacityGuard::answer_query(const pb::ControllerQuery& query,
+                                 std::function<void(pb::ControllerAnswer)> on_answer) {
+  if (open_query_ids_.size() >= kMaxQueryCount || !open_query_ids_.insert(query.query_id()).second) return;
+  const auto send_answer = [this, query_id = query.query_id(),
+                            on_answer = std::move(on_answer)](const std::string& risk) {
+    open_query_ids_.erase(query_id);
+    pb::ControllerAnswer answer;
+    answer.set_query_id(query_id);
+    if (!risk.empty()) answer.add_risks(risk);
+    on_answer(std::move(answer));
+  };
+  gateway_requests_.push_back({query, send_answer, now_ + abi::kEvidenceLifetime, query.is_preview()});
+  start_judgement();
+}
+
+// A permitted command is normally applied within a second or two. One that the module rejects stays due.
+bool CapacityGuard::is_command_due(const CommandState& state) const {
+  if (state.is_queued || !state.verdict_time) return !state.is_queued;
+  if (state.risk.empty()) return now_ >= *state.verdict_time + abi::kEvidenceLifetime / 2;
+  return command_requests_.empty() && now_ >= command_resume_time_;
+}
+
+void CapacityGuard::set_commands(CommandKind kind, const std::vector<PlannedCommand>& commands) {
+  Commands& entry = commands_[kind];
+  auto previous_states = std::exchange(entry.states, {});
+  entry.bodies.clear();
+  const std::shared_ptr<const UsageModel> model = select_model();
+  Queue requests;
+  for (const PlannedCommand& command : commands) {
+    entry.bodies.push_back(command.body);
+    auto previous = previous_states.extract(command.body);
+    CommandState& state = entry.states[command.body] =
+        previous ? std::move(previous.mapped()) : CommandState{command.subject};
+    // Without reports there is nothing to judge.
+    const bool needs_verdict = !command.key.empty() && !(model != nullptr && model->daemons.empty());
+    if (!needs_verdict || is_suspended_)
+      state = {command.subject, now_, needs_verdict ? "a quarantined record hides the placement" : ""};
+    if (is_suspended_ || !is_command_due(state)) continue;
+    state.is_queued = true;
+    const auto record_verdict = [this, kind, body = command.body](const std::string& risk) {
+      const auto found = commands_[kind].states.find(body);
+      if (found == commands_[kind].states.end()) return;
+      found->second = {found->second.subject, now_, risk};
+      has_new_permission_ |= risk.empty();
+    };
+    requests.push_back({.on_verdict = record_verdict, .body = command.body});
+    pb::Write& write = *requests.back().query.add_writes();
+    write.set_key(command.key);
+    write.set_value(command.value);
+  }
+  // A command that is no longer due must not be reserved.
+  std::erase_if(command_requests_, [&](const Request& request) { return previous_states.contains(request.body); });
+  std::ranges::move(requests, std::back_inserter(command_requests_));
+  start_judgement();
+}
+
+CommandBodies CapacityGuard::list_permitted_commands(CommandKind kind) const {
+  CommandBodies bodies;
+  const auto entry = commands_.find(kind);
+  if (entry == commands_.end()) return bodies;
+  std::ranges::copy_if(entry->second.bodies, std::back_inserter(bodies), [&](const std::string& body) {
+    const CommandState& state = entry->second.states.at(body);
+    return state.risk.empty() && state.verdict_time && now_ < *state.verdict_time + abi::kEvidenceLifetime;
+  });
+  return bodies;
+}
+
+std::vector<pb::ReplicaStatus::Warning> CapacityGuard::list_warnings() const {
+  std::vector<pb::ReplicaStatus::Warning> warnings;
+  for (const auto& [kind, commands] : commands_) {
+    std::vector<std::string> subjects;
+    std::string_view risk;
+    for (const std::string& body : commands.bodies) {
+      const CommandState& state = commands.states.at(body);
+      if (state.risk.empty()) continue;
+      if (subjects.empty()) risk = state.risk;
+      subjects.push_back(state.subject);
+    }
+    if (subjects.empty()) continue;
+    const bool is_mark_out = kind == CommandKind::kMarkOut;
+    pb::ReplicaStatus::Warning& warning = warnings.emplace_back();
+    warning.set_code(is_mark_out ? "mark_out_held" : "pool_step_held");
+    warning.set_message(fmt::format("{} {} is held back, because {}",
+                                    is_mark_out ? "the mark-out of daemons" : "the split or conversion of pools",
+                                    join_names(subjects), risk));
+    warning.set_remedy(is_mark_out ? "restart or replace them, add capacity to their failure domain, or delete data"
+                                   : "add capacity, run `clustermapctl balance run`, or delete data");
+  }
+  return warnings;
+}
+
+// Returns the first request that can be judged and, unless that is separate, all others that are not.
+std::vector<CapacityGuard::Request> CapacityGuard::take_requests(Queue& queue, const UsageModel& model) const {
+  std::vector<Request> requests;
+  Queue remaining;
+  for (Request& request : queue) {
+    const bool is_ready = request.query.min_epoch() <= state_.epoch && !(request.needs_reports && model.is_summary);
+    if (is_ready && (requests.empty() || !(requests.front().is_separate || request.is_separate))) {
+      requests.push_back(std::move(request));
+    } else {
+      remaining.push_back(std::move(request));
+    }
+  }
+  queue = std::move(remaining);
+  return requests;
+}
+
+void CapacityGuard::start_judgement() {
+  if (is_judging_ || (gateway_requests_.empty() && command_requests_.empty())) return;
+  const std::shared_ptr<const UsageModel> model = select_model();
+  if (model == nullptr) return;
+  Queue* queue = nullptr;
+  std::vector<Request> requests;
+  for (int attempt = 0; attempt < 2 && requests.empty(); ++attempt) {
+    queue = (has_served_gateway_ = !has_served_gateway_) ? &gateway_requests_ : &command_requests_;
+    requests = take_requests(*queue, *model);
+  }
+  if (requests.empty()) return;
+  if (model->daemons.empty()) return finish_judgement(*queue, std::move(requests), {});
+
+  // A request that repeats a reserved change, such as a retry, is judged again in place of it.
+  Writes writes;
+  Writes base_writes;
+  std::set<std::string_view> keys;
+  for (const Request& request : requests) {
+    writes.MergeFrom(request.query.writes());
+    for (const pb::Write& write : request.query.writes()) keys.insert(write.key());
+  }
+  std::erase_if(reservations_, [this](const auto& entry) { return entry.second.deadline <= now_; });
+  for (const auto& [key, reservation] : reservations_) {
+    if (!keys.contains(key)) *base_writes.Add() = reservation.write;
+  }
+  for (const Request& request : requests) base_writes.MergeFrom(request.query.forced_writes());
+  is_judging_ = true;
+  background_.run_task(
+      [this, model, before = state_.records, base_writes = std::move(base_writes),
+       writes = std::move(writes)]() mutable {
+        apply_writes(before, base_writes);
+        RecordSet after = before;
+        apply_writes(after, writes);
+        return projection_.judge_change(model, before, after);
+      },
+      [this, queue, requests = std::move(requests), term = term_,
+       start_time = now_](const CapacityProjection::Verdict& verdict) mutable {
+        is_judging_ = false;
+        if (term != term_) return;
+        if (queue == &command_requests_)
+          command_resume_time_ = std::max(command_resume_time_, now_) + kIdleTimeFactor * (now_ - start_time);
+        finish_judgement(*queue, std::move(requests), verdict);
+      });
+}
+
+void CapacityGuard::finish_judgement(Queue& queue, std::vector<Request> requests,
+                                     const CapacityProjection::Verdict& verdict) {
+  if (verdict.needs_reports || (!verdict.risk.empty() && requests.size() > 1)) {
+    for (Request& request : requests) (verdict.needs_reports ? request.needs_reports : request.is_separate) = true;
+    queue.insert(queue.begin(), std::move_iterator(requests.begin()), std::move_iterator(requests.end()));
+  } else {
+    for (const Request& request : requests) {
+      if (verdict.risk.empty() && !request.query.is_preview()) reserve_writes(request.query);
+      request.on_verdict(verdict.risk);
+    }
+  }
+  start_judgement();
+}
+
+void CapacityGuard::reserve_writes(const pb::ControllerQuery& query) {
+  for (const auto* writes : {&query.forced_writes(), &query.writes()}) {
+    for (const pb::Write& write : *writes) {
+      const std::optional<std::string_view> value = state_.records.find_record(write.key());
+      if (!map::may_move_data(write.key(), value, get_value(write))) continue;
+      reservations_[write.key()] = {write, std::optional<std::string>(value), now_ + abi::kEvidenceLifetime};
+    }
+  }
+}
+
+}  // namespace clustermap::controller

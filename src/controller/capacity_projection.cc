@@ -1,0 +1,115 @@
+#include "controller/capacity_projection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "map/capacity_thresholds.h"
+#include "map/keys.h"
+
+namespace clustermap::controller {
+namespace {
+
+// A summary is some seconds old, and lacks the sizes of single PGs.
+constexpr double kSummaryMarginPercent = 10;
+
+double compute_percent(const UsageModel::Daemon& daemon, uint64_t placed_bytes) {
+  return 100 * static_cast<double>(daemon.other_bytes + placed_bytes) / static_cast<double>(daemon.capacity_bytes);
+}
+
+uint64_t find_bytes(const absl::flat_hash_map<DaemonId, uint64_t>& placed_bytes, DaemonId id) {
+  const auto entry = placed_bytes.find(id);
+  return entry == placed_bytes.end() ? 0 : entry->second;
+}
+
+bool covers_reporting_daemons(const UsageModel& model, const RecordSet& records) {
+  bool is_covered = true;
+  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* daemon = map::decode_record<fb::Daemon>(value);
+    return is_covered = daemon == nullptr || !daemon->up() || daemon->fullness() == fb::Fullness::Unreported ||
+                        model.daemons.contains(daemon->id());
+  });
+  return is_covered;
+}
+
+}  // namespace
+
+void CapacityProjection::sum_pool(const fb::Pool& pool) {
+  const std::span<const DaemonId> ids = placements_.get_pool(pool.id()).get_daemon_ids();
+  SummedPool& summed = summed_pools_[pool.id()];
+  summed.pg_count = pool.pg_count();
+  summed.daemon_ids.resize(ids.size(), map::kNoDaemon);
+  const size_t size = ids.size() / std::max(pool.pg_count(), 1U);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (summed.daemon_ids[index] == ids[index]) continue;
+    const uint64_t copy_bytes = model_->get_copy_bytes(pool, index / size);
+    const DaemonId previous_id = std::exchange(summed.daemon_ids[index], ids[index]);
+    if (previous_id != map::kNoDaemon) placed_bytes_[previous_id] -= copy_bytes;
+    if (ids[index] != map::kNoDaemon) placed_bytes_[ids[index]] += copy_bytes;
+  }
+}
+
+void CapacityProjection::update_placed_bytes(const RecordSet& records) {
+  placements_.update_placements(records);
+  std::vector<const fb::Pool*> pools;
+  size_t unchanged_count = 0;
+  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
+    const auto* pool = map::decode_record<fb::Pool>(value);
+    if (pool == nullptr || key != map::make_pool_key(pool->id())) return true;
+    pools.push_back(pool);
+    const auto summed = summed_pools_.find(pool->id());
+    if (summed != summed_pools_.end() && summed->second.pg_count == pool->pg_count() &&
+        summed->second.daemon_ids.size() == placements_.get_pool(pool->id()).get_daemon_ids().size()) {
+      ++unchanged_count;
+    }
+    return true;
+  });
+  if (summed_pools_.empty() || unchanged_count < summed_pools_.size()) {
+    summed_pools_.clear();
+    placed_bytes_.clear();
+  }
+  for (const fb::Pool* pool : pools) sum_pool(*pool);
+}
+
+CapacityProjection::Verdict CapacityProjection::judge_change(const std::shared_ptr<const UsageModel>& model,
+                                                             const RecordSet& before, const RecordSet& after) {
+  if (model->is_summary && !covers_reporting_daemons(*model, after)) return {.needs_reports = true};
+  if (std::exchange(model_, model) != model) summed_pools_.clear();
+  // The thresholds of the same request apply.
+  const fb::CapacityThresholdsT thresholds = map::read_capacity_thresholds(after);
+  const double limit_percent = thresholds.move_limit_percent - (model->is_summary ? kSummaryMarginPercent : 0);
+  update_placed_bytes(after);
+  const auto exceeds_limit = [&](const auto& entry) {
+    return compute_percent(entry.second, find_bytes(placed_bytes_, entry.first)) > limit_percent;
+  };
+  if (std::ranges::none_of(model->daemons, exceeds_limit)) return {};
+
+  const PlacedBytes bytes_after = placed_bytes_;
+  update_placed_bytes(before);
+  const auto compute_excess = [=](double percent) { return std::pow(std::max(percent - limit_percent, 0.0), 2); };
+  std::pair<double, DaemonId> fullest{};  // Of those that gain data and exceed the limit.
+  size_t exceeding_count = 0;
+  double excess_growth = 0;
+  for (const auto& [id, daemon] : model->daemons) {
+    const double percent_before = compute_percent(daemon, find_bytes(placed_bytes_, id));
+    const double percent_after = compute_percent(daemon, find_bytes(bytes_after, id));
+    const bool gains_data = percent_after > percent_before;
+    // Taking data from a failed daemon relieves nothing.
+    if (gains_data || daemon.is_reported) {
+      excess_growth +=
+          (compute_excess(percent_after) - compute_excess(percent_before)) * static_cast<double>(daemon.capacity_bytes);
+    }
+    if (!gains_data || percent_after <= limit_percent) continue;
+    ++exceeding_count;
+    fullest = std::max(fullest, {percent_after, id});
+  }
+  if (exceeding_count == 0) return {};
+  if (model->is_summary) return {.needs_reports = true};
+  if (excess_growth < 0 && fullest.first < thresholds.full_percent) return {};
+  const std::string others = exceeding_count == 1 ? "" : fmt::format(", and so would {} more", exceeding_count - 1);
+  return {fmt::format("daemon {} would be {:.0f}% full and exceed move_limit_percent {}{}", fullest.second,
+                      std::max(std::round(fullest.first), limit_percent + 1), thresholds.move_limit_percent, others)};
+}
+
+}  // namespace clustermap::controller

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "controller/placement_table.h"
+#include "controller/usage_model.h"
+
+namespace clustermap::controller {
+
+// Judges a change of placement by the usage that it leaves on each daemon. Does no I/O.
+//
+// A change fits if no daemon that gains data ends above `move_limit_percent`. So that a cluster which is above that
+// limit can be relieved, it also fits if none of them reaches `full_percent`, and the excess over the limit
+// decreases. That is the sum of the squared percentages above it, by capacity, so evening the usage out decreases it.
+class CapacityProjection {
+ public:
+  struct Verdict {
+    std::string risk{};          // Empty if the change fits.
+    bool needs_reports = false;  // The model is a summary, which permits only what fits with a margin.
+  };
+
+  // Places only the PGs that may differ from those of the previous call, so `after` should follow that call's.
+  Verdict judge_change(const std::shared_ptr<const UsageModel>& model, const RecordSet& before, const RecordSet& after);
+
+ private:
+  using PlacedBytes = absl::flat_hash_map<DaemonId, uint64_t>;
+  // The placements that `placed_bytes_` sums.
+  struct SummedPool {
+    uint32_t pg_count = 0;
+    std::vector<DaemonId> daemon_ids{};
+  };
+
+  void update_placed_bytes(const RecordSet& records);
+  void sum_pool(const fb::Pool& pool);
+
+  std::shared_ptr<const UsageModel> model_;
+  PlacementTable placements_;
+  std::map<PoolId, SummedPool> summed_pools_;
+  PlacedBytes placed_bytes_;
+};
+
+}  // namespace clustermap::controller

@@ -1,0 +1,97 @@
+"""Scripted daemons whose reported usage follows the placement."""
+
+import threading
+from typing import Any
+
+from harness.cluster import Cluster
+from harness.reporting_fleet import ALL_FEATURES
+from harness.subscribers import create_daemon, expect_event, send_hello
+from harness.waiting import wait_until
+
+
+class ModeledDisks:
+    """Nine disks on three hosts, which the pool `a` of size 3 fills to 68% on average.
+
+    Two disks of each host have the class ssd. The copies follow the placement at once while `is_recovering` is true.
+    """
+
+    PG_COUNT = 96
+    CAPACITY_BYTES = 3_200_000
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.member = cluster, cluster.members[0]
+        self.copy_bytes = 68_000
+        self.is_recovering = True
+        self._connections = {}
+        for daemon_id in range(9):
+            device_class = "ssd" if daemon_id % 3 else "hdd"
+            credentials = create_daemon(cluster, daemon_id, host=f"server{daemon_id // 3}", device_class=device_class)
+            self._connections[daemon_id] = send_hello(cluster, self.member.subscriber_port, credentials)
+            expect_event(self._connections[daemon_id], "heartbeat")
+        wait_until(self._boot_daemons, "the boots")
+        pool = {"name": "a", "pg_count": self.PG_COUNT, "size": 3, "placement_version": 1}
+        cluster.apply_command({"type": "pool.create"} | pool)
+        self._holder_ids = self.list_placements()
+        self._stopped_ids: set[int] = set()
+        self._is_closing = threading.Event()
+        self._sender = threading.Thread(target=self._repeat_reports)
+        self._sender.start()
+        try:
+            wait_until(self._is_guarded, "the first reports")
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        self._is_closing.set()
+        self._sender.join()
+        for connection in self._connections.values():
+            connection.close()
+
+    def list_daemons(self) -> Any:
+        return self.member.get("/v1/daemons?consistency=linearizable").json["items"]
+
+    def list_placements(self) -> list[list[int]]:
+        pg_count = self.member.get("/v1/pools/a?consistency=linearizable").json["item"]["pg_count"]
+        return [self.member.get(f"/v1/placement?pool=a&pg={pg}").json["daemons"] for pg in range(pg_count)]
+
+    def stop_daemon(self, daemon_id: int) -> None:
+        self._stopped_ids = self._stopped_ids | {daemon_id}
+
+    def _boot_daemons(self) -> bool:
+        down_ids = [daemon["id"] for daemon in self.list_daemons() if not daemon["up"]]
+        for daemon_id in down_ids:
+            boot = {"addresses": ["192.0.2.1:6800"], "features": ALL_FEATURES}
+            self._connections[daemon_id].send_request(notice={"boot": boot})
+        return not down_ids
+
+    def _is_guarded(self) -> bool:
+        """The guard of commands starts once the map records a report."""
+        usage = self.member.get("/v1/usage").json
+        preview = self.member.send_request("POST", "/v1/commands?dry_run=true", {"type": "daemon.mark_out", "id": 0})
+        return len(usage.get("daemons", [])) == len(self._connections) and preview.status == 409
+
+    def _send_reports(self, epoch: int, placements: list[list[int]]) -> None:
+        copy_bytes, stopped_ids = self.copy_bytes * self.PG_COUNT // len(self._holder_ids), self._stopped_ids
+        pgs = [
+            {"pool_id": 1, "pg": pg, "byte_count": copy_bytes, "complete_daemon_ids": set(ids) - stopped_ids}
+            | {"state": "CLEAN" if ids == placements[pg] and stopped_ids.isdisjoint(ids) else "DEGRADED"}
+            for pg, ids in enumerate(self._holder_ids)
+        ]
+        for daemon_id, connection in self._connections.items():
+            used_bytes = copy_bytes * sum(daemon_id in ids for ids in self._holder_ids)
+            report = {"epoch": epoch, "pgs": pgs, "used_bytes": used_bytes, "capacity_bytes": self.CAPACITY_BYTES}
+            notice = {"shutdown": True} if daemon_id in stopped_ids else {"status_report": report}
+            connection.send_request(notice=notice)
+
+    def _repeat_reports(self) -> None:
+        epoch, placements = 0, self._holder_ids
+        while not self._is_closing.wait(0.2):
+            if (current_epoch := self.member.get_status()["epoch"]) != epoch and (self.is_recovering or epoch == 0):
+                try:
+                    epoch, placements = current_epoch, self.list_placements()
+                except KeyError:  # The read has failed during a change of leader.
+                    continue
+                if self.is_recovering:
+                    self._holder_ids = placements
+            self._send_reports(current_epoch, placements)
