@@ -59,6 +59,22 @@ func TestClusterOutcomes(t *testing.T) {
 	requireEqual(t, *requireClass(t, err, ErrRefused).Field, "name")
 }
 
+func TestClusterSnapshots(t *testing.T) {
+	client, ctx := openClient(t)
+	_, err := client.SubmitCommand(ctx, PoolCreate{Name: "volumes", PgCount: 8, Size: Pointer[int64](3)}, "")
+	requireSuccess(t, err)
+	for range [2]int{} {
+		result, err := client.SubmitCommand(ctx, SnapshotAllocate{Pool: "volumes"}, "allocation")
+		requireSuccess(t, err)
+		requireEqual(t, result.SnapshotIDs, []int64{1})
+	}
+	removal, err := client.SubmitCommand(ctx, SnapshotRemove{Pool: "volumes", ID: 1}, "")
+	requireSuccess(t, err)
+	ranges, err := client.ListRemovedSnapshots(ctx, ListRemovedSnapshotsQuery{})
+	requireSuccess(t, err)
+	requireEqual(t, ranges.Items, []RemovedSnapshotRange{{Pool: "volumes", FirstID: 1, LastID: 1, Version: removal.LogIndex}})
+}
+
 // Writes until standard input ends, while the caller breaks members.
 func TestClusterWritesAndWatchUnderFaults(t *testing.T) {
 	client, ctx := openClient(t)

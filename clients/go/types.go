@@ -151,12 +151,14 @@ type AuditEntry struct {
 	RequestID string `json:"request_id"`
 	LogIndex  int64  `json:"log_index"`
 	// Present if applied.
-	Epoch                *int64       `json:"epoch,omitempty"`
-	DeletedOverrides     []Override   `json:"deleted_overrides,omitempty"`
-	DeletedOverrideCount *int64       `json:"deleted_override_count,omitempty"`
-	Error                *ErrorDetail `json:"error,omitempty"`
-	Principal            string       `json:"principal"`
-	TimestampMs          int64        `json:"timestamp_ms"`
+	Epoch                *int64     `json:"epoch,omitempty"`
+	DeletedOverrides     []Override `json:"deleted_overrides,omitempty"`
+	DeletedOverrideCount *int64     `json:"deleted_override_count,omitempty"`
+	// The id that each `snapshot.allocate` has allocated, in order.
+	SnapshotIDs []int64      `json:"snapshot_ids,omitempty"`
+	Error       *ErrorDetail `json:"error,omitempty"`
+	Principal   string       `json:"principal"`
+	TimestampMs int64        `json:"timestamp_ms"`
 	// If an applied `body` is redacted: those of its commands that need no redaction.
 	UnredactedCommands []json.RawMessage `json:"unredacted_commands,omitempty"`
 	// Whether the command changed its epoch. Absent if an earlier release stored the result.
@@ -2453,10 +2455,12 @@ type Result struct {
 	Final    *bool `json:"final,omitempty"`
 	LogIndex int64 `json:"log_index"`
 	// Present if applied.
-	Epoch                *int64       `json:"epoch,omitempty"`
-	DeletedOverrides     []Override   `json:"deleted_overrides,omitempty"`
-	DeletedOverrideCount *int64       `json:"deleted_override_count,omitempty"`
-	Error                *ErrorDetail `json:"error,omitempty"`
+	Epoch                *int64     `json:"epoch,omitempty"`
+	DeletedOverrides     []Override `json:"deleted_overrides,omitempty"`
+	DeletedOverrideCount *int64     `json:"deleted_override_count,omitempty"`
+	// The id that each `snapshot.allocate` has allocated, in order.
+	SnapshotIDs []int64      `json:"snapshot_ids,omitempty"`
+	Error       *ErrorDetail `json:"error,omitempty"`
 }
 
 type RetiredDisk struct {

@@ -53,6 +53,20 @@ uint32_t compute_subject_hash(const JsonValue& command) {
   return 0;
 }
 
+// The response of an applied command becomes part of its recorded result, which a retry returns too.
+void write_response(const Transaction& transaction) {
+  map::JsonWriter writer;
+  writer.begin_object();
+  write_deleted_overrides(writer, transaction);
+  if (!transaction.snapshot_ids.empty()) {
+    writer.write_key("snapshot_ids").begin_array();
+    for (const uint64_t id : transaction.snapshot_ids) writer.write_value(id);
+    writer.end_array();
+  }
+  writer.end_object();
+  if (writer.get_text() != "{}") write_output(abi::Channel::kResponse, writer.get_text());
+}
+
 // One request. A single command is handled as a batch of one, so batch boundaries change only what the guards judge
 // together.
 class Execution {
@@ -222,7 +236,7 @@ Status run_command(const Request& request) {
   RETURN_IF_ERROR(check_preconditions(transaction));
   if (is_preview) return write_preview(transaction, execution.is_batch());
   record_placement_change(transaction);
-  report_deleted_overrides(transaction);
+  write_response(transaction);
   return {};
 }
 

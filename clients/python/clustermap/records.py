@@ -172,7 +172,7 @@ class Flag(Record):
 
 @dataclass(frozen=True)
 class Attribute(Record):
-    """`scope` is "cluster", "pool:ID", "host:NAME" or "daemon:ID"."""
+    """`scope` is "cluster", "pool:ID", "device_class:NAME", "site:NAME", "rack:NAME", "host:NAME" or "daemon:ID"."""
 
     scope: _String
     key: _String
@@ -202,6 +202,24 @@ class Pool(Record):
     pinned_pg_count: _UInt32 = 0
     pinned_failure_domain: _FailureDomain = "host"
     object_hash: Annotated[str, _make_scalar_reader("B", convert=("xxh64", "rjenkins").__getitem__)] = "xxh64"
+
+
+@dataclass(frozen=True)
+class SnapshotCounter(Record):
+    pool_id: _UInt32
+    last_id: _UInt64
+    removal_version: _UInt64
+    purged_version: _UInt64
+    removed_range_count: _UInt32
+
+
+@dataclass(frozen=True)
+class RemovedSnapshotRange(Record):
+    """Both ids are inclusive."""
+
+    pool_id: _UInt32
+    first_id: _UInt64
+    last_id: _UInt64
 
 
 @dataclass(frozen=True)
@@ -342,6 +360,8 @@ KEY_PREFIXES: dict[type[Record], bytes] = {
     Flag: b"t/flag/",
     Attribute: b"t/attribute/",
     Pool: b"p/pool/",
+    SnapshotCounter: b"p/snapshot-counter/",
+    RemovedSnapshotRange: b"p/removed-snapshots/",
     Override: b"p/override/",
     ActingGroup: b"p/acting/",
     AliveGroup: b"t/alive/",

@@ -311,6 +311,7 @@ class Result(TypedDict):
     epoch: NotRequired[int]
     deleted_overrides: NotRequired[list[Override]]
     deleted_override_count: NotRequired[int]
+    snapshot_ids: NotRequired[list[int]]
     error: NotRequired[Error]
 
 
@@ -349,6 +350,7 @@ class AuditEntry(TypedDict):
     epoch: NotRequired[int]
     deleted_overrides: NotRequired[list[Override]]
     deleted_override_count: NotRequired[int]
+    snapshot_ids: NotRequired[list[int]]
     error: NotRequired[Error]
     principal: str
     timestamp_ms: int

@@ -126,6 +126,7 @@ _CUSTOMIZATIONS = {
         [*shared.LOCATION_FILTERS, make_switch("--no-daemons", "show only racks and hosts")],
         run=reads.get_tree, render=views.render_tree, name="daemon tree",
     ),
+    "snapshot allocate": Customization(render=views.render_snapshot_id),
     "daemon create": Customization(options="host rack weight"),
     "daemon update": Customization(
         [

@@ -25,8 +25,13 @@ def render_result(result: Any) -> list[str]:
     if result["status"] == "dry_run":
         return _render_preview(result)
     lines = [f"applied in epoch {result['epoch']} (log index {result['log_index']}, request id {result['request_id']})"]
+    lines += [f"snapshot ids: {' '.join(map(str, result['snapshot_ids']))}"] if "snapshot_ids" in result else []
     lines += _render_deleted_overrides(result)
     return lines + (render_barrier(result["barrier"]) if "barrier" in result else [])
+
+
+def render_snapshot_id(result: Any) -> list[str]:
+    return list(map(str, result["snapshot_ids"])) if "snapshot_ids" in result else render_result(result)
 
 
 def render_token(result: Any) -> list[str]:

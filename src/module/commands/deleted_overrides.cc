@@ -5,7 +5,6 @@
 #include "map/keys.h"
 #include "map/record_json.h"
 #include "module/previous_records.h"
-#include "module/request.h"
 
 namespace clustermap::module {
 namespace {
@@ -33,14 +32,6 @@ void write_deleted_overrides(map::JsonWriter& writer, const Transaction& transac
   if (count == 0) return;
   writer.end_array();
   writer.write_field("deleted_override_count", count);
-}
-
-void report_deleted_overrides(const Transaction& transaction) {
-  map::JsonWriter writer;
-  writer.begin_object();
-  write_deleted_overrides(writer, transaction);
-  writer.end_object();
-  if (writer.get_text() != "{}") write_output(abi::Channel::kResponse, writer.get_text());
 }
 
 }  // namespace clustermap::module

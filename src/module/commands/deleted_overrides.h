@@ -7,7 +7,5 @@ namespace clustermap::module {
 
 // Writes the fields `deleted_overrides` and `deleted_override_count`, unless the transaction deleted no override.
 void write_deleted_overrides(map::JsonWriter& writer, const Transaction& transaction);
-// Makes those fields the response of an applied command, which becomes part of its recorded result.
-void report_deleted_overrides(const Transaction& transaction);
 
 }  // namespace clustermap::module

@@ -105,9 +105,10 @@ Status purge_snapshots(Transaction& transaction, const Command& command) {
 }
 
 void estimate_removed_range_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
-  // The removal of one id merges at most two ranges.
-  fields.has_member("id") && !fields.has_member("last_id") ? estimate.add_references(8)
-                                                           : estimate.add_unknown_records();
+  if (!fields.has_member("id") || fields.has_member("last_id")) return estimate.add_unknown_records();
+  // The removal of one id merges at most two ranges, but its seeks pay for those that the batch has deleted.
+  estimate.add_references(8);
+  estimate.add_unknown_batch_records();
 }
 
 constexpr Field kSnapshotPoolField{"pool", kName, "The pool name"};

@@ -22,9 +22,12 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   const PoolId pool_id = range.pool_id();
   REQUIRE(key == map::make_removed_snapshot_key(pool_id, range.last_id()));
   REQUIRE(range.first_id() >= 1 && range.first_id() <= range.last_id());
-  // No other range overlaps it or ends just before it.
-  REQUIRE(records.seek_key(map::make_removed_snapshot_prefix(pool_id),
-                           map::make_removed_snapshot_key(pool_id, range.first_id() - 1)) == key);
+  REQUIRE(range.last_id() <= map::kMaxSnapshotId);
+  // A seek from `first_id` would pay for each range that the request has merged into this one.
+  const auto next_key = records.seek_key(map::make_removed_snapshot_prefix(pool_id),
+                                         map::make_removed_snapshot_key(pool_id, range.last_id() + 1));
+  const auto* next_range = next_key ? map::find_decoded<fb::RemovedSnapshotRange>(records, *next_key) : nullptr;
+  REQUIRE(next_range == nullptr || next_range->first_id() > range.last_id() + 1);
   const auto* counter = map::find_decoded<fb::SnapshotCounter>(records, map::make_snapshot_counter_key(pool_id));
   if (counter == nullptr) {
     REQUIRE(records.find_record(map::make_pool_cleanup_key(pool_id)));

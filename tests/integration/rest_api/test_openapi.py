@@ -49,6 +49,8 @@ def member(open_cluster):
         for name in "OverrideSet BlocklistAdd FlagSet RelayAdd AgentAdd AttributeSet FeatureRequire".split():
             cluster.apply_command(schemas[name]["examples"][0])
         cluster.apply_command(schemas["HostFence"]["examples"][0])
+        for name in ("SnapshotAllocate", "SnapshotRemove"):
+            cluster.apply_command(schemas[name]["examples"][0])
         rack = member.get("/v1/daemons/1").json["item"]["rack"]
         cluster.apply_command({"type": "rack.move", "rack": rack, "site": "east", "force": True})
         assert member.send_request("POST", "/v1/revocations", {"key_sha256": 64 * "0"}).status == 200
