@@ -61,7 +61,7 @@ func TestClusterOutcomes(t *testing.T) {
 
 func TestClusterSnapshots(t *testing.T) {
 	client, ctx := openClient(t)
-	_, err := client.SubmitCommand(ctx, PoolCreate{Name: "volumes", PgCount: 8, Size: Pointer[int64](3)}, "")
+	_, err := client.SubmitCommand(ctx, PoolCreate{Name: "volumes", PGCount: 8, Size: Pointer[int64](3)}, "")
 	requireSuccess(t, err)
 	for range [2]int{} {
 		result, err := client.SubmitCommand(ctx, SnapshotAllocate{Pool: "volumes"}, "allocation")
