@@ -1,5 +1,6 @@
 #include "controller/placement_table.h"
 
+#include "controller/score_cutoff.h"
 #include "map/placement_filter.h"
 #include "map/placement_inputs.h"
 
@@ -7,6 +8,8 @@ namespace clustermap::controller {
 
 std::vector<std::string_view> list_changed_keys(const RecordSet& previous, const RecordSet& current,
                                                 std::string_view prefix) {
+  const Section section = get_section(prefix);
+  if (previous.get_section_digest(section) == current.get_section_digest(section)) return {};
   std::vector<std::pair<std::string_view, std::string_view>> previous_records;
   previous.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
     previous_records.emplace_back(key, value);
@@ -25,6 +28,7 @@ std::vector<std::string_view> list_changed_keys(const RecordSet& previous, const
 
 PoolPlacements::PoolPlacements(const fb::Pool& pool)
     : is_updated(pool.pg_count(), true),
+      cutoffs(pool.pg_count(), kNoCutoff),
       size_(std::min(pool.size(), map::kMaxPlacementSize)),
       is_erasure_(pool.erasure_k() > 0),
       daemon_ids_(size_t{size_} * pool.pg_count()),
@@ -73,18 +77,29 @@ void PoolPlacements::set_placement(map::Placement placement) {
 
 struct PlacementTable::Changes {
   DaemonFilter daemons;
-  bool moves_daemon = false;  // Otherwise only the PGs of `daemons` are affected.
-  std::map<std::string, map::Topology, std::less<>> previous_topologies{};  // With `moves_daemon`.
+  std::vector<std::string_view> daemon_keys{};
+  std::vector<DaemonId> moved_ids{};  // Ascending. Without any, only the PGs of `daemons` are affected.
+  std::map<std::string, map::Topology, std::less<>> previous_topologies{};  // With `moved_ids`.
 };
 
 PlacementTable::Changes PlacementTable::find_changes(const RecordSet& records) const {
   Changes changes;
-  for (const std::string_view key : list_changed_keys(records_, records, map::kDaemonPrefix)) {
+  changes.daemon_keys = list_changed_keys(records_, records, map::kDaemonPrefix);
+  for (const std::string_view key : changes.daemon_keys) {
     changes.daemons.add_daemon(map::parse_key_number(key));
-    changes.moves_daemon |= !map::has_same_position(map::find_decoded<fb::Daemon>(records_, key),
-                                                    map::find_decoded<fb::Daemon>(records, key));
+    if (!map::has_same_position(map::find_decoded<fb::Daemon>(records_, key),
+                                map::find_decoded<fb::Daemon>(records, key)))
+      changes.moved_ids.emplace_back(map::parse_key_number(key));
   }
   return changes;
+}
+
+void PlacementTable::update_topologies(const RecordSet& records, Changes& changes) {
+  if (!changes.moved_ids.empty()) changes.previous_topologies = topologies_;
+  for (const std::string_view key : changes.daemon_keys) {
+    for (auto& [device_class, topology] : topologies_)
+      topology.update_daemon(map::find_decoded<fb::Daemon>(records_, key), map::find_decoded<fb::Daemon>(records, key));
+  }
 }
 
 // An override or an acting set may name a daemon that is absent from the placement, because it is out or down.
@@ -120,17 +135,27 @@ void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool,
       previous != changes.previous_topologies.end()) {
     filter.emplace(previous->second, topology);
   }
+  const map::BlockTopologyView& blocks = map::TopologyViews(topology).blocks;
+  std::vector<map::BlockSubset> moved_daemons;
+  for (const DaemonId id : changes.moved_ids) {
+    if (const auto* daemon = blocks.find_daemon(id)) map::add_subset_daemon(moved_daemons, *daemon);
+  }
   PoolPlacements& placements = pools_.at(pool.id());
+  const auto may_move_pg = [&](uint32_t pg) {
+    const float cutoff = placements.cutoffs[pg];
+    return cutoff == kNoCutoff ? filter->may_move_pg(pool, pg) : may_precede_cutoff(moved_daemons, pool, pg, cutoff);
+  };
   const uint32_t placement_pg_count = map::get_placement_pg_count(pool);
   for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) {
     // A PG that is placed like its parent also has its parent's override.
     const bool follows_parent = pg >= placement_pg_count && placements.is_updated[map::compute_ancestor_pg(pg, pg)];
     if (!placements.is_updated[pg] && !follows_parent &&
         (changes.daemons.is_empty() || !placements.may_use_daemon(pg, changes.daemons)) &&
-        !(filter && filter->may_move_pg(pool, pg))) {
+        !(filter && may_move_pg(pg))) {
       continue;
     }
     auto placement = map::locate_pg(records, topology, pool, pg);
+    placements.cutoffs[pg] = placement ? compute_cutoff(blocks, pool, *placement) : kNoCutoff;
     placements.set_placement(placement ? *std::move(placement) : map::Placement{pg, {}, {}, {}});
     placements.is_updated[pg] = true;
     ++computed_count_;
@@ -139,8 +164,7 @@ void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool,
 
 void PlacementTable::update_placements(const RecordSet& records) {
   Changes changes = find_changes(records);
-  if (changes.moves_daemon) changes.previous_topologies.swap(topologies_);
-  if (!changes.daemons.is_empty()) topologies_.clear();
+  update_topologies(records, changes);
   std::vector<const fb::Pool*> pools;
   std::map<PoolId, PoolPlacements> previous_pools = std::exchange(pools_, {});
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
@@ -158,6 +182,9 @@ void PlacementTable::update_placements(const RecordSet& records) {
   });
   mark_pinned_pgs(records, changes);
   for (const fb::Pool* pool : pools) update_pool(records, *pool, changes);
+  std::erase_if(topologies_, [&](const auto& entry) {
+    return std::ranges::none_of(pools, [&](auto* pool) { return map::to_view(pool->device_class()) == entry.first; });
+  });
   // The other sections are larger, and this table may not be updated again for a long time.
   for (const Section section : {Section::kTopology, Section::kPools}) records_.copy_section(section, records);
 }

@@ -48,6 +48,7 @@ class PoolPlacements {
 
   // By PG: the last update of the table has placed it again, because it or one of its daemons may have changed.
   std::vector<bool> is_updated;
+  std::vector<float> cutoffs;  // By PG. See controller/score_cutoff.h.
 
  private:
   uint32_t size_ = 0;
@@ -71,6 +72,7 @@ class PlacementTable {
   struct Changes;
 
   Changes find_changes(const RecordSet& records) const;
+  void update_topologies(const RecordSet& records, Changes& changes);
   void mark_pinned_pgs(const RecordSet& records, const Changes& changes);
   void update_pool(const RecordSet& records, const fb::Pool& pool, const Changes& changes);
 

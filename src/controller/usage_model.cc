@@ -64,7 +64,6 @@ struct Load {
   double placed_bytes = 0;
   double incoming_bytes = 0;  // Placed on it, but not complete there.
   double outgoing_bytes = 0;  // Complete there, but placed elsewhere.
-  bool is_settled = true;     // All its PGs are clean.
   const DaemonReport* report = nullptr;
 
   double get_held_bytes() const { return placed_bytes - incoming_bytes + outgoing_bytes; }
@@ -73,16 +72,12 @@ using Loads = absl::flat_hash_map<DaemonId, Load>;
 
 // Without a report that names its copies, a PG is taken to be where it belongs.
 void add_unclean_pg(Loads& loads, std::span<const DaemonId> placed_ids, const PgReport* report, double copy_bytes) {
-  const bool has_copies = report != nullptr && !report->complete_ids.empty();
+  if (report == nullptr || report->complete_ids.empty()) return;
   for (const DaemonId id : placed_ids) {
-    loads[id].is_settled = false;
-    if (has_copies && std::ranges::count(report->complete_ids, id) == 0) loads[id].incoming_bytes += copy_bytes;
+    if (std::ranges::count(report->complete_ids, id) == 0) loads[id].incoming_bytes += copy_bytes;
   }
-  if (!has_copies) return;
   for (const DaemonId id : report->complete_ids) {
-    if (std::ranges::count(placed_ids, id) > 0) continue;
-    loads[id].is_settled = false;
-    loads[id].outgoing_bytes += copy_bytes;
+    if (std::ranges::count(placed_ids, id) == 0) loads[id].outgoing_bytes += copy_bytes;
   }
 }
 
@@ -109,23 +104,22 @@ Loads sum_loads(const PgAnalyzer& analyzer, const std::map<PoolId, UsageModel::P
   return loads;
 }
 
-// Returns the used bytes for each byte of a copy: the median, by bytes, over the settled daemons or else over all. A
-// mean would charge the foreign data of one disk to every PG.
+// Returns the used bytes for each byte of a copy: the median over the daemons, weighted by their bytes. A mean would
+// charge the foreign data of one disk, or the copies that it is receiving, to every PG.
 double estimate_overhead_factor(const Loads& loads) {
-  for (const bool needs_settled : {true, false}) {
-    std::vector<std::pair<double, double>> samples;  // The factor and the held bytes.
-    double total_bytes = 0;
-    for (const auto& [id, load] : loads) {
-      const double held_bytes = load.get_held_bytes();
-      if (load.report == nullptr || held_bytes < 0.5 || (needs_settled && !load.is_settled)) continue;
-      samples.emplace_back(static_cast<double>(load.report->used_bytes) / held_bytes, held_bytes);
-      total_bytes += held_bytes;
-    }
-    std::ranges::sort(samples);
-    double lower_bytes = 0;
-    for (const auto& [factor, held_bytes] : samples) {
-      if (2 * (lower_bytes += held_bytes) >= total_bytes) return factor;
-    }
+  std::vector<std::pair<double, double>> samples;  // The factor and the held bytes.
+  double total_bytes = 0;
+  for (const auto& [id, load] : loads) {
+    const double held_bytes = load.get_held_bytes();
+    if (load.report == nullptr || held_bytes < 0.5) continue;
+    samples.emplace_back(static_cast<double>(load.report->used_bytes) / held_bytes, held_bytes);
+    total_bytes += held_bytes;
+  }
+  std::ranges::sort(samples);
+  double lower_bytes = 0;
+  for (const auto& [factor, held_bytes] : samples) {
+    lower_bytes += held_bytes;
+    if (2 * lower_bytes >= total_bytes) return factor;
   }
   return 1;
 }

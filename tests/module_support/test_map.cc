@@ -6,6 +6,7 @@
 #include "base/features.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "module/indexes.h"
 #include "module/map_limits.h"
 
 namespace clustermap::module_support {
@@ -96,7 +97,9 @@ void TestMap::add_evidence(pb::Invocation& invocation) {
   const auto is_in_body = [&](const char* text) { return command.body().find(text) != std::string::npos; };
   constexpr std::array kGuardedVerbs{"pool.create", ".mark_down", ".replace", ".remove", ".enter",
                                      ".require",    ".assign",    ".update",  ".attach"};
-  if (is_in_body("inject") || std::ranges::none_of(kGuardedVerbs, is_in_body)) return;
+  // With status reports, every change of placement is guarded.
+  const bool has_reports = module::read_totals(records).reporting_count > 0;
+  if (is_in_body("inject") || (!has_reports && std::ranges::none_of(kGuardedVerbs, is_in_body))) return;
   const std::string preconditions = invoke_natively(records, abi::Operation::kAdmit, invocation).preconditions();
   if (!preconditions.empty()) command.set_evidence(fmt::format("{}d{}\n", preconditions, timestamp_ms));
 }

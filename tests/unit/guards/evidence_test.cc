@@ -67,6 +67,7 @@ class EvidenceTest : public ModuleTest {
   std::string apply_after_change(const pb::Command& command, const json& change, std::string_view principal = "admin") {
     TestMap copy = map;
     ++copy.epoch;
+    copy.adds_evidence = true;
     copy.apply_valid_command(change, principal);
     return describe_result(copy.run_operation(abi::Operation::kApply, command));
   }
@@ -192,6 +193,42 @@ TEST_F(EvidenceTest, CommandThatPassedWithoutReportsCannotFollowOneThatUsedThem)
   EXPECT_TRUE(std::holds_alternative<Admission::QueryController>(admit_command(make_daemon_command("mark_down", 4))));
   record_reports();
   EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, early_command)), "stale_evidence");
+}
+
+TEST_F(EvidenceTest, EveryUnforcedChangeOfPlacementNeedsACheckOfCapacityOnceADaemonHasReported) {
+  const auto checks_capacity = [this](const json& body) {
+    Admission admission({.is_current = true}, {});
+    auto dry_run = std::get<Admission::RunDryRun>(admission.start(make_command(body.dump())));
+    const pb::InvocationResult result = invoke_natively(map.records, abi::Operation::kAdmit, dry_run.invocation);
+    EXPECT_FALSE(result.has_error()) << body << result.error().message();
+    const Admission::Effect effect = admission.handle_dry_run(dry_run.invocation, &result);
+    const auto* query = std::get_if<Admission::QueryController>(&effect);
+    return query != nullptr && query->query.checks_capacity();
+  };
+  map.apply_valid_command(make_daemon_command("mark_out", 1));
+  EXPECT_FALSE(checks_capacity(make_daemon_command("mark_in", 1)));
+  record_reports();
+  for (json change :
+       {make_daemon_command("mark_out", 2), make_daemon_command("mark_in", 1),
+        R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json,
+        R"({"type": "host.move", "host": "host-11", "rack": "rack-1"})"_json,
+        R"({"type": "rack.move", "rack": "rack-1", "site": "east"})"_json,
+        R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [0, 13, 17]})"_json,
+        R"({"type": "override.remove", "pool": "volumes", "pg": 0})"_json,
+        R"({"type": "pool.update", "name": "volumes", "size": 4, "min_size": 2})"_json,
+        R"({"type": "pool.update", "name": "volumes", "pg_count": 128, "placement_pg_count": 128})"_json}) {
+    EXPECT_TRUE(checks_capacity(change)) << change;
+    EXPECT_EQ(apply_json(change), "stale_evidence") << change;
+    change["force"] = true;
+    EXPECT_FALSE(checks_capacity(change)) << change;
+  }
+  for (const json& body : {R"({"type": "blocklist.add", "address": "192.0.2.7"})"_json,
+                           R"({"type": "pool.update", "name": "volumes", "quota_bytes": 1})"_json,
+                           R"({"type": "daemon.mark_in", "id": 2})"_json}) {
+    EXPECT_FALSE(checks_capacity(body)) << body;
+  }
+  const pb::Command mark_down = get_admitted_command(make_daemon_command("mark_down", 0));
+  EXPECT_FALSE(abi::Claims(mark_down.evidence()).contains(abi::ClaimKind::kFitsCapacity));
 }
 
 TEST_F(EvidenceTest, SplitInTheSameBatchIsJudged) {
