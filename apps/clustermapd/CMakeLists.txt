@@ -34,7 +34,7 @@ function(wrap_symbol macro symbol)
   target_link_options(clustermapd_native_bugs INTERFACE LINKER:--wrap=${symbol})
 endfunction()
 wrap_symbol(IS_CLIENT_KEY_SYMBOL
-            _ZN10clustermap3map13is_client_keyERKNS_12RecordReaderESt17basic_string_viewIcSt11char_traitsIcEES7_)
+            _ZN10clustermap3map13is_client_keyERKNS_12RecordReaderESt17basic_string_viewIcSt11char_traitsIcEES7_S7_)
 wrap_symbol(LOCATE_PG_SYMBOL _ZN10clustermap3map9locate_pgERKNS_12RecordReaderENS0_13TopologyViewsERKNS_2fb4PoolEj)
 wrap_symbol(UPDATE_DAEMON_SYMBOL _ZN10clustermap6client19TopologyIndexEditor13update_daemonEPKNS_2fb6DaemonES5_)
 wrap_symbol(WRITE_INDEX_SYMBOL

@@ -13,3 +13,7 @@ target_link_libraries(topology-benchmark PRIVATE clustermap_client)
 add_executable(namespaces-benchmark namespaces.cc)
 target_include_directories(namespaces-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(namespaces-benchmark PRIVATE clustermap_client absl::random_distributions)
+
+add_executable(identity-benchmark identity.cc)
+target_include_directories(identity-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(identity-benchmark PRIVATE clustermap_client)

@@ -345,17 +345,20 @@ type Claims struct {
 }
 
 // Fence every instance of a client but the given ones. `[]` permits none, and two permit a live migration. The
-// blocklist still applies. Requires the feature `client_assignment`, and with `host` also `location_fences`.
-// Needs the role orchestrator.
+// blocklist still applies. Requires the feature `client_assignment`, with `host` also `location_fences`, and
+// with a key `instance_keys`. Needs the role orchestrator.
 type ClientAssign struct {
 	// The client name.
 	Name string `json:"name"`
 	// The instances that may connect and do I/O.
 	InstanceIDs []string `json:"instance_ids"`
 	// The host of those that are assigned for the first time, or if there is none, of those without a host.
-	Host      *string `json:"host,omitempty"`
-	IfVersion *int64  `json:"if_version,omitempty"`
-	Force     *bool   `json:"force,omitempty"`
+	Host *string `json:"host,omitempty"`
+	// By instance id, the only key with which that instance is accepted. An instance that stays assigned keeps its
+	// key, unless this gives another or an empty string.
+	InstanceKeys *map[string]string `json:"instance_keys,omitempty"`
+	IfVersion    *int64             `json:"if_version,omitempty"`
+	Force        *bool              `json:"force,omitempty"`
 }
 
 func (ClientAssign) isCommand() {}
@@ -411,7 +414,9 @@ type ClientItem struct {
 	Sections []SectionName `json:"sections,omitempty"`
 	// The assigned instances; absent if every instance is permitted.
 	InstanceIDs []string `json:"instance_ids,omitempty"`
-	// Of the assigned instances that have a host.
+	// By instance id, the key to which it is bound, in base64.
+	InstanceKeys map[string]string `json:"instance_keys,omitempty"`
+	// Of the assigned or fenced instances that have a host.
 	Locations []InstanceLocation `json:"locations,omitempty"`
 	// Its attachments.
 	Namespaces []NamespaceGrant `json:"namespaces,omitempty"`

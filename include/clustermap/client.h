@@ -10,6 +10,7 @@
 
 #include "clustermap/cluster_map.h"
 #include "clustermap/error.h"
+#include "clustermap/identity.h"
 #include "clustermap/pg_history.h"
 #include "clustermap/private_key.h"
 #include "clustermap/status_report.h"
@@ -154,6 +155,19 @@ class Client {
   // A new writer is listed before the barrier of its handover has passed. Throws `forbidden` for a daemon.
   ClientAttachments fetch_attachments(Timeout timeout = kDefaultTimeout);
   DaemonStatus get_daemon_status() const;
+
+  // Returns a proof of this process's identity, of at most kMaxProofBytes, which only `verifier` accepts, and only with
+  // this `channel_binding`: bytes that both ends of one connection share with each other and with no other connection,
+  // such as the TLS exporter of RFC 9266. Throws `invalid_argument`.
+  std::string prove_identity(const Principal& verifier, std::string_view channel_binding) const;
+  // Returns who made `proof` for this process and channel, if check_identity() allows that peer on the newest map.
+  // `peer_address` is IP or IP:PORT. Throws `malformed`, `unauthenticated`, `blocklisted` or `invalid_argument`.
+  PeerIdentity verify_identity(std::string_view proof, std::string_view channel_binding,
+                               std::string_view peer_address) const;
+  // The same without the map, for a protocol whose requests name the epoch to wait for. Anyone can make such a proof
+  // with a key of their own, so the result grants nothing until a map has allowed it.
+  PeerIdentity verify_proof_signature(std::string_view proof, std::string_view channel_binding,
+                                      std::string_view peer_address) const;
 
   // The remaining functions are for daemons, and throw `forbidden` for a client.
 

@@ -406,6 +406,31 @@ clustermap_error clustermap_fetch_past_intervals(clustermap_client* client, cons
 clustermap_error clustermap_fetch_attachments(clustermap_client* client, uint64_t min_epoch, uint64_t* epoch,
                                               clustermap_attachment* attachments, size_t capacity, size_t* count);
 
+/* Identity proofs on the data path, as the functions of these names in client.h and identity.h. Any thread may call
+ * them. After an error, `*peer` is an identity that no map allows. */
+#define CLUSTERMAP_MAX_PROOF_SIZE 512
+typedef struct clustermap_peer {
+  uint32_t daemon_id;                     /* CLUSTERMAP_NO_DAEMON for a client. */
+  char client_name[CLUSTERMAP_NAME_SIZE]; /* Empty for a daemon. This and the next three make clustermap_credentials. */
+  char instance_id[CLUSTERMAP_NAME_SIZE];
+  char public_key[45]; /* Base64. */
+  char address[CLUSTERMAP_ADDRESS_SIZE];
+} clustermap_peer;
+/* The verifier is the daemon `verifier_daemon_id` if `verifier_client_name` is NULL. */
+clustermap_error clustermap_prove_identity(const clustermap_client* client, const char* verifier_client_name,
+                                           uint32_t verifier_daemon_id, const uint8_t* channel_binding,
+                                           size_t binding_size, uint8_t proof[CLUSTERMAP_MAX_PROOF_SIZE],
+                                           size_t* proof_size);
+clustermap_error clustermap_verify_identity(const clustermap_client* client, const uint8_t* proof, size_t proof_size,
+                                            const uint8_t* channel_binding, size_t binding_size,
+                                            const char* peer_address, clustermap_peer* peer);
+clustermap_error clustermap_verify_proof_signature(const clustermap_client* client, const uint8_t* proof,
+                                                   size_t proof_size, const uint8_t* channel_binding,
+                                                   size_t binding_size, const char* peer_address,
+                                                   clustermap_peer* peer);
+/* Call it for each request. Only CLUSTERMAP_OK allows the peer. A denial is CLUSTERMAP_UNAUTHENTICATED or _BLOCKLISTED. */
+clustermap_error clustermap_check_identity(const clustermap_map* map, const clustermap_peer* peer);
+
 /* For daemons. These start a request, and `daemon_phase` shows its progress. `addresses` are IP:PORT. */
 clustermap_error clustermap_boot_daemon(clustermap_client* client, const char* const* addresses, size_t address_count);
 clustermap_error clustermap_shut_down_daemon(clustermap_client* client);

@@ -209,6 +209,23 @@ ClientAttachments Client::fetch_attachments(Timeout timeout) {
   return *std::move(result);
 }
 
+std::string Client::prove_identity(const Principal& verifier, std::string_view channel_binding) const {
+  return client::prove_identity(implementation_->subscription.get_local_party(), verifier, channel_binding);
+}
+
+PeerIdentity Client::verify_identity(std::string_view proof, std::string_view channel_binding,
+                                     std::string_view peer_address) const {
+  PeerIdentity peer = verify_proof_signature(proof, channel_binding, peer_address);
+  client::require_identity(get_map(), peer);
+  return peer;
+}
+
+PeerIdentity Client::verify_proof_signature(std::string_view proof, std::string_view channel_binding,
+                                            std::string_view peer_address) const {
+  return client::verify_proof_signature(implementation_->subscription.get_local_party(), proof, channel_binding,
+                                        peer_address);
+}
+
 ClusterMap Client::boot_daemon(const std::vector<std::string>& addresses, Timeout timeout) {
   implementation_->subscription.require_daemon();
   implementation_->serving_gate.record_boot_request(implementation_->subscription);

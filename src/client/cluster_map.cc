@@ -5,6 +5,8 @@
 #include "base/encoding.h"
 #include "client/index/attribute_records.h"
 #include "client/index/map_records.h"
+#include "client/index/peer_address.h"
+#include "clustermap/identity.h"
 #include "map/access.h"
 #include "map/alive_epochs.h"
 #include "map/attributes.h"
@@ -111,11 +113,21 @@ std::optional<std::string> make_attribute_prefix(const ClusterMap& cluster_map, 
   return map::make_attribute_key(*scope);
 }
 
-map::IpAddress parse_peer_address(std::string_view text) {
-  if (const auto address = map::parse_ip_address(text)) return *address;
-  if (const auto address = map::parse_socket_address(text)) return address->ip;
-  throw ClientError("invalid_argument",
-                    "client.address must be IP or IP:PORT, such as 192.0.2.7 or [2001:db8::7]:6800");
+// `record` is that of `client`, or null.
+AccessDecision check_client_identity(const RecordSet& records, const fb::Client* record,
+                                     const ClientCredentials& client) {
+  const map::IpAddress address = client::parse_peer_address(client.address);
+  if (record == nullptr ||
+      !map::is_client_key(*record, client.instance_id, decode_base64(client.public_key).value_or(""))) {
+    return AccessDecision::kUnauthenticated;
+  }
+  if (!map::admits_instance(*record, client.instance_id) ||
+      !map::find_location_fence(records, *record, client.instance_id).empty() ||
+      map::is_instance_blocklisted(records, client.name, client.instance_id) ||
+      map::is_address_blocklisted(records, address, &client::get_prefix_lengths(records))) {
+    return AccessDecision::kBlocklisted;
+  }
+  return AccessDecision::kAllowed;
 }
 
 }  // namespace
@@ -229,20 +241,25 @@ AccessDecision ClusterMap::authorize_client(const ClientCredentials& client, Poo
 AccessDecision ClusterMap::authorize_namespace(const ClientCredentials& client, PoolId pool_id,
                                                std::string_view namespace_name, Access access) const {
   const RecordSet& records = require_section(*state_, Section::kAccess);
-  const map::IpAddress address = parse_peer_address(client.address);
   const auto* record = map::find_decoded<fb::Client>(records, map::make_client_key(client.name));
-  if (record == nullptr || !map::is_client_key(*record, decode_base64(client.public_key).value_or(""))) {
-    return AccessDecision::kUnauthenticated;
-  }
-  if (!map::admits_instance(*record, client.instance_id) ||
-      !map::find_location_fence(records, *record, client.instance_id).empty() ||
-      map::is_instance_blocklisted(records, client.name, client.instance_id) ||
-      map::is_address_blocklisted(records, address, &client::get_prefix_lengths(records))) {
-    return AccessDecision::kBlocklisted;
-  }
+  const AccessDecision decision = check_client_identity(records, record, client);
+  if (decision != AccessDecision::kAllowed) return decision;
   const bool has_access = map::has_namespace_access(records, *record, client.instance_id, pool_id, namespace_name,
                                                     static_cast<uint32_t>(access));
   return has_access ? AccessDecision::kAllowed : AccessDecision::kForbidden;
+}
+
+AccessDecision check_identity(const ClusterMap& map, const PeerIdentity& peer) {
+  const ClusterMap::State& state = map.get_state();
+  const RecordSet& records = require_section(state, peer.daemon_id ? Section::kTopology : Section::kAccess);
+  if (!peer.daemon_id)
+    return check_client_identity(records, map::find_decoded<fb::Client>(records, map::make_client_key(peer.name)), peer);
+  const map::IpAddress address = client::parse_peer_address(peer.address);
+  if (!map::is_daemon_key(records, *peer.daemon_id, decode_base64(peer.public_key).value_or("")))
+    return AccessDecision::kUnauthenticated;
+  const bool is_fenced = (state.contents.sections & to_mask(Section::kAccess)) != 0 &&
+                         map::is_address_blocklisted(records, address, &client::get_prefix_lengths(records));
+  return is_fenced ? AccessDecision::kBlocklisted : AccessDecision::kAllowed;
 }
 
 std::vector<NamespaceAttachment> ClusterMap::list_attachments(std::string_view client_name) const {

@@ -15,7 +15,7 @@ using Kind = Identity::Kind;
 bool is_listed_key(const RecordReader& records, const Identity& identity) {
   if (identity.kind == Kind::kAgent) return map::is_agent_key(records, identity.name, identity.public_key);
   return identity.is_daemon() ? map::is_daemon_key(records, identity.daemon_id, identity.public_key)
-                              : map::is_client_key(records, identity.name, identity.public_key);
+                              : map::is_client_key(records, identity.name, identity.instance_id, identity.public_key);
 }
 
 // The `kind` that map::decode_record() passes to decode_hook.

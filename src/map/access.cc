@@ -5,6 +5,7 @@
 #include "base/encoding.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "map/removed_key.h"
 
 namespace clustermap::map {
 namespace {
@@ -111,12 +112,20 @@ bool is_agent_key(const RecordReader& records, std::string_view host, std::strin
   return agent != nullptr && contains_public_key(to_view(agent->public_key()), public_key);
 }
 
-bool is_client_key(const RecordReader& records, std::string_view client_name, std::string_view public_key) {
+bool is_client_key(const RecordReader& records, std::string_view client_name, std::string_view instance_id,
+                   std::string_view public_key) {
   const auto* client = find_decoded<fb::Client>(records, make_client_key(client_name));
-  return client != nullptr && is_client_key(*client, public_key);
+  return client != nullptr && is_client_key(*client, instance_id, public_key);
 }
 
-bool is_client_key(const fb::Client& client, std::string_view public_key) {
+bool is_client_key(const fb::Client& client, std::string_view instance_id, std::string_view public_key) {
+  for (size_t index = 0; index < flatbuffers::VectorLength(client.instance_keys()); ++index) {
+    const fb::InstanceKey& binding = *client.instance_keys()->Get(index);
+    if (to_view(binding.instance_id()) != instance_id) continue;
+    // A restore that removes the client's keys for a review may have lost a later assignment too.
+    return to_view(client.public_keys()) != kRemovedPublicKey &&
+           contains_public_key(to_view(binding.public_key()), public_key);
+  }
   return contains_public_key(to_view(client.public_keys()), public_key);
 }
 

@@ -58,8 +58,10 @@ bool has_small_order(std::string_view public_key);
 
 // `public_key` is a raw Ed25519 key. A key of small order matches no record.
 bool is_agent_key(const RecordReader& records, std::string_view host, std::string_view public_key);
-bool is_client_key(const RecordReader& records, std::string_view client_name, std::string_view public_key);
-bool is_client_key(const fb::Client& client, std::string_view public_key);
+// An instance that client.assign has bound to a key has only that key, and any other has the client's keys.
+bool is_client_key(const RecordReader& records, std::string_view client_name, std::string_view instance_id,
+                   std::string_view public_key);
+bool is_client_key(const fb::Client& client, std::string_view instance_id, std::string_view public_key);
 bool is_daemon_key(const RecordReader& records, DaemonId daemon_id, std::string_view public_key);
 
 // Returns the access bits that the client has for the pool, or 0 without a grant.

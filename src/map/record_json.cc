@@ -433,6 +433,16 @@ constexpr ItemField<fb::Namespace> kNamespaceFields[] = {
     {{"attachments", kList<kAttachment>, "Ordered by client"}, write_attachments},
 };
 
+void write_instance_keys(FieldWriter& field_writer, const fb::Client& client) {
+  JsonWriter* writer = field_writer.begin_value(client.instance_keys() == nullptr);
+  if (writer == nullptr) return;
+  writer->begin_object();
+  for (const fb::InstanceKey* binding : *client.instance_keys())
+    writer->write_field(to_view(binding->instance_id()), encode_base64(to_view(binding->public_key())));
+  writer->end_object();
+}
+
+constexpr ValueType kKeyByInstance{.kind = ValueType::Kind::kDictionary, .element = &kString};
 constexpr Field kLocationFields[] = {{"instance_id", kString},
                                      {"host", kString},
                                      {"site", kString, "That of its host at that time", kOptional},
@@ -449,7 +459,9 @@ constexpr ItemField<fb::Client> kClientFields[] = {
     {{"sections", kList<kSectionChoice>, "Absent if the client may receive all of them", kOptional}, write_sections},
     {{"instance_ids", kList<kString>, "The assigned instances; absent if every instance is permitted", kOptional},
      write_instance_ids},
-    {{"locations", kList<kLocation>, "Of the assigned instances that have a host", kOptional}, write_locations},
+    {{"instance_keys", kKeyByInstance, "By instance id, the key to which it is bound, in base64", kOptional},
+     write_instance_keys},
+    {{"locations", kList<kLocation>, "Of the assigned or fenced instances that have a host", kOptional}, write_locations},
     {{"namespaces", kList<kNamespaceGrant>, "Its attachments", kOptional}, write_namespace_grants},
     {{"writer_instance_id", kString,
       "With `namespaces`: the one assigned instance that may write to the exclusive ones", kOptional},

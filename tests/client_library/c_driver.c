@@ -136,6 +136,30 @@ static void check_peering(const clustermap_map* map) {
   EXPECT(strcmp(daemon.instance_id, clustermap_get_instance_id(client)) == 0 && daemon.lost_epoch == 0);
 }
 
+static void check_identity_proofs(const char* config_file, const char* key_file, const clustermap_map* map) {
+  clustermap_options options = {.struct_size = sizeof(options), .config_file = config_file, .key_file = key_file};
+  options.client_name = "vm";
+  const uint8_t binding[32] = {1};
+  const char* const instance_ids[] = {"1", "2"};
+  for (int index = 0; index < 2; ++index) {
+    uint8_t proof[CLUSTERMAP_MAX_PROOF_SIZE];
+    size_t size = 0;
+    clustermap_client* vm = NULL;
+    clustermap_peer peer;
+    options.instance_id = instance_ids[index];
+    EXPECT(clustermap_open(&options, &vm) == CLUSTERMAP_OK);
+    EXPECT(clustermap_prove_identity(vm, NULL, 0, binding, 32, proof, &size) == CLUSTERMAP_OK);
+    clustermap_close(vm);
+    EXPECT(clustermap_verify_proof_signature(client, proof, size, binding, 32, "192.0.2.1", &peer) == CLUSTERMAP_OK);
+    EXPECT(peer.daemon_id == CLUSTERMAP_NO_DAEMON && strcmp(peer.instance_id, instance_ids[index]) == 0);
+    const clustermap_error expected = index == 0 ? CLUSTERMAP_OK : CLUSTERMAP_BLOCKLISTED;
+    EXPECT(clustermap_check_identity(map, &peer) == expected);
+    EXPECT(clustermap_verify_identity(client, proof, size, binding, 32, "192.0.2.1", &peer) == expected);
+    EXPECT(strcmp(peer.client_name, index == 0 ? "vm" : "") == 0);
+    EXPECT(clustermap_verify_identity(client, proof, size, binding, 31, "::1", &peer) == CLUSTERMAP_UNAUTHENTICATED);
+  }
+}
+
 int main(int argc, char** argv) {
   EXPECT(argc == 4);
   clustermap_options options = {.struct_size = sizeof(options), .config_file = argv[1], .queues_updates = true};
@@ -163,6 +187,7 @@ int main(int argc, char** argv) {
   EXPECT(clustermap_visit_changes(&boot_map, &first_map, count_record, &change_count) == CLUSTERMAP_NOT_FOUND);
   check_pg_history(&boot_map);
   check_peering(&boot_map);
+  check_identity_proofs(argv[1], argv[2], &boot_map);
   uint32_t witness_ids[CLUSTERMAP_MAX_WITNESS_DAEMONS];
   size_t witness_count = 1;
   EXPECT(clustermap_list_witness_daemons(client, witness_ids, &witness_count) == CLUSTERMAP_OK && witness_count == 0);

@@ -63,7 +63,7 @@ void test_input(std::string_view input) {
     map::get_pool_access(*client, 1);
     map::admits_instance(*client, "1");
   }
-  map::is_client_key(map.records, "vm-0", std::string(map::kPublicKeySize, 'k'));
+  map::is_client_key(map.records, "vm-0", "1", std::string(map::kPublicKeySize, 'k'));
   map::is_daemon_key(map.records, 0, std::string(map::kPublicKeySize, 'k'));
 
   const size_t seed = std::hash<std::string_view>()(input);

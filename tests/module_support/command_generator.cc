@@ -169,6 +169,7 @@ std::vector<SampleCommand> make_sample_commands() {
         {"sections", {"pools"}}}},
       {"orchestrator", {{"type", "client.set_keys"}, {"name", "vm-1"}, {"public_keys", {make_public_key(2)}}}},
       {"orchestrator", R"({"type": "client.assign", "name": "vm-1", "instance_ids": ["a1", "b2"]})"_json},
+      {"orchestrator", {{"type", "client.assign"}, {"name", "vm-1"}, {"instance_ids", {"a1", "b2", "c3"}}, {"instance_keys", {{"a1", ""}, {"b2", make_public_key(3)}}}}},
       {"orchestrator", R"({"type": "client.assign", "name": "vm-1", "instance_ids": ["c3"], "host": "host-1"})"_json},
       {"orchestrator", R"({"type": "namespace.attach", "pool": "c", "namespace": "disk-1", "client": "vm-1",
                            "access": "rw", "exclusive": true})"_json},

@@ -37,6 +37,7 @@ class ClientAssign(TypedDict):
     name: str
     instance_ids: list[str | int]
     host: NotRequired[str]
+    instance_keys: NotRequired[dict[str, str]]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 

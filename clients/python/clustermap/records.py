@@ -284,6 +284,14 @@ class Attachment:
     is_exclusive: _Bool
 
 
+@dataclass(frozen=True)
+class InstanceKey:
+    """The only key with which that instance is accepted."""
+
+    instance_id: _String
+    public_key: Annotated[bytes, _read_bytes]
+
+
 def _make_table_list_reader(element_type: type) -> _FieldReader:
     def read_tables(table: Any, offset: int) -> tuple[object, ...]:
         indexes = range(table.VectorLen(offset) if offset else 0)
@@ -316,6 +324,7 @@ class Client(Record):
     namespaces: Annotated[tuple[NamespaceGrant, ...], _make_table_list_reader(NamespaceGrant)] = ()
     # The element of `instance_ids` that may write to exclusive namespaces.
     writer_index: Annotated[int, _make_scalar_reader("B")] = 0
+    instance_keys: Annotated[tuple[InstanceKey, ...], _make_table_list_reader(InstanceKey)] = ()
 
     def admits_instance(self, instance_id: str) -> bool:
         """False if client.assign has restricted the client to other instances. A LocationFence may deny it too."""
@@ -396,7 +405,7 @@ def _list_field_readers(record_type: type) -> list[tuple[int, _FieldReader]]:
 
 _FIELD_READERS = {
     table_type: _list_field_readers(table_type)
-    for table_type in (*KEY_PREFIXES, InstanceLocation, NamespaceGrant, Attachment)
+    for table_type in (*KEY_PREFIXES, InstanceLocation, InstanceKey, NamespaceGrant, Attachment)
 }
 
 

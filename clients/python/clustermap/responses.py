@@ -80,6 +80,7 @@ class Client(TypedDict):
     owner: NotRequired[str]
     sections: NotRequired[list[commands.SectionName]]
     instance_ids: NotRequired[list[str]]
+    instance_keys: NotRequired[dict[str, str]]
     locations: NotRequired[list[InstanceLocation]]
     namespaces: NotRequired[list[NamespaceGrant]]
     writer_instance_id: NotRequired[str]

@@ -39,6 +39,14 @@ def parse_public_key(text: str) -> str:
     return base64.b64encode(encoded_key.removeprefix(_PUBLIC_KEY_PREFIX)).decode()
 
 
+def parse_instance_key(text: str) -> tuple[str, str]:
+    """Parses INSTANCE_ID=KEY_OR_FILE. An empty key unbinds the instance."""
+    instance_id, separator, key = text.partition("=")
+    if not separator:
+        raise ValueError(f"expected INSTANCE_ID=KEY_OR_FILE, got {text!r}")
+    return instance_id, key and parse_public_key(key)
+
+
 def parse_key_sha256(text: str) -> str:
     """Returns the hash for `text`, which is that hash or the path of a PEM file whose first certificate has it."""
     if key_sha256 := normalize_key_sha256(text):

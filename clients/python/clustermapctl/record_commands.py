@@ -69,8 +69,12 @@ def _write_record(kind: str, target: Any, current: Any) -> Iterator[dict[str, An
     yield {"type": command_type} | identity | fields
     if kind == "daemon" and (target["in"] or not target["mark_in_on_boot"]):
         yield {"type": "daemon.mark_in" if target["in"] else "daemon.mark_out"} | identity
-    if kind == "client" and target.get("instance_ids") != (current or {}).get("instance_ids"):
-        assignment = {name: target[name] for name in ["instance_ids"] if name in target}
+    assignment_names = ("instance_ids", "instance_keys")
+    if kind == "client" and any(target.get(name) != (current or {}).get(name) for name in assignment_names):
+        assignment = {name: target[name] for name in assignment_names if name in target}
+        # An instance that stays assigned would keep its key.
+        if bound_ids := set((current or {}).get("instance_keys", ())) & set(target.get("instance_ids", ())):
+            assignment["instance_keys"] = dict.fromkeys(sorted(bound_ids), "") | target.get("instance_keys", {})
         yield {"type": "client.assign" if assignment else "client.unassign"} | identity | assignment
 
 

@@ -192,6 +192,10 @@ _CUSTOMIZATIONS = {
                 type=values.parse_names, nargs="*", action=shared.ExtendAction, metavar="INSTANCE_ID",
             ),
             make_switch("--none", "fence every instance"),
+            Argument(
+                "--instance-key", "accept that instance only with this key, or with an empty one unbind it; repeatable",
+                dest="instance_keys", type=keys.parse_instance_key, action="append", metavar="INSTANCE_ID=KEY_OR_FILE",
+            ),
         ],
         run=writes.assign_client,
     ),

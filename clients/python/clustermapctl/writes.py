@@ -164,7 +164,12 @@ def assign_client(invocation: Invocation) -> Any:
     instance_ids = invocation.options.instance_ids or []
     if bool(instance_ids) == invocation.options.none:
         raise UsageError("expected either INSTANCE_ID..., or --none to fence every instance")
-    return submit_and_wait(invocation, build_command(invocation, instance_ids=instance_ids))
+    command = build_command(invocation, instance_ids=instance_ids)
+    if bindings := invocation.options.instance_keys:
+        if len(dict(bindings)) < len(set(bindings)):
+            raise UsageError("--instance-key gives one instance two keys")
+        command["instance_keys"] = dict(bindings)
+    return submit_and_wait(invocation, command)
 
 
 def submit_token_secret(invocation: Invocation) -> Any:

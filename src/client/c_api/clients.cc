@@ -1,3 +1,5 @@
+#include "client/c_api/clients.h"
+
 #include <fmt/core.h>
 
 #include "client/c_api/support.h"
@@ -112,6 +114,8 @@ clustermap_error request_acting_set(clustermap_client* client, const clustermap_
 }
 
 }  // namespace
+
+const Subscription& client::get_subscription(const clustermap_client* client) { return *client->subscription; }
 
 clustermap_error clustermap_open(const clustermap_options* options, clustermap_client** client) {
   return call_guarded([&] {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/daemon/daemon_channel.h"
+#include "client/identity/proofs.h"
 #include "client/past/past_map_loader.h"
 #include "client/subscription/failure_tracker.h"
 #include "client/subscription/map_source.h"
@@ -56,6 +57,8 @@ class Subscription final : private AttachmentListener, private DirectConnection:
   bool is_forked() const;
   // Thread-safe. Whether the identity is denied, and not merely in an epoch before that of get_map().
   bool is_denied() const { return failures_.is_denied(); }
+  // Thread-safe.
+  LocalParty get_local_party() const { return {config_.cluster_id, options_}; }
   // Thread-safe. Throws ClientError `forked`.
   void require_own_process() const;
 

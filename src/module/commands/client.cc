@@ -2,6 +2,7 @@
 
 #include "module/attachments.h"
 #include "module/commands/feature.h"
+#include "module/commands/instance_keys.h"
 #include "module/commands/location_fence.h"
 #include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
@@ -81,6 +82,8 @@ Status grant_client(Transaction& transaction, const Command& command) {
     client.is_assigned = retained.is_assigned;
     client.instance_ids = std::move(retained.instance_ids);
     client.locations = std::move(retained.locations);
+    client.instance_keys = std::move(retained.instance_keys);
+    RETURN_IF_ERROR(check_keys_are_distinct(client, "public_keys"));
   }
   if (previous == nullptr) release_fence_pools(transaction, client.name);
   RETURN_IF_ERROR(assign_client_owner(transaction, command.caller, previous, client));
@@ -121,6 +124,7 @@ Status assign_client(Transaction& transaction, const Command& command) {
   }
   const std::string_view host = command.fields.get_text("host");
   if (!host.empty()) RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kLocationFences));
+  RETURN_IF_ERROR(update_instance_keys(transaction, restrict_force(command), *client));
   update_writer_index(*client, previous_ids);
   RETURN_IF_ERROR(update_locations(transaction, *client, previous_ids, host));
   return transaction.put_record(map::make_client_key(client->name), *client);
@@ -130,6 +134,7 @@ Status set_client_keys(Transaction& transaction, const Command& command) {
   auto client = load_client(transaction, command);
   RETURN_IF_ERROR(client);
   assign_public_keys(*client, command);
+  RETURN_IF_ERROR(check_keys_are_distinct(*client, "public_keys"));
   return transaction.put_record(map::make_client_key(client->name), *client);
 }
 
@@ -148,11 +153,12 @@ Status revoke_client(Transaction& transaction, const Command& command) {
 
 void estimate_client_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   if (fields.has_member("owner")) estimate.add_records(map::kTokenPrefix);
+  if (const JsonValue* keys = fields.find_member("instance_keys")) estimate.add_references(keys->children.size());
   if (const JsonValue* pools = fields.find_member("pools")) estimate.add_references(pools->children.size());
   if (const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(fields.get_text("name")))) {
     const size_t namespace_count = flatbuffers::VectorLength(client->namespaces());
     estimate.add_references(flatbuffers::VectorLength(client->grants()) +
-                            flatbuffers::VectorLength(client->locations()) + namespace_count);
+                            flatbuffers::VectorLength(client->locations()) + flatbuffers::VectorLength(client->instance_keys()) + namespace_count);
     if (fields.get_text("type") == "client.revoke") estimate_namespace_fuel(namespace_count, estimate);
   }
 }
@@ -177,6 +183,9 @@ constexpr Field kAssignFields[] = {
     {"instance_ids", kList<kInstanceId, kMaxAssignedInstanceCount, 0>, "The instances that may connect and do I/O"},
     {"host", kName,
      "The host of those that are assigned for the first time, or if there is none, of those without a host", kOptional},
+    {"instance_keys", kInstanceKeys,
+     "By instance id, the only key with which that instance is accepted. An instance that stays assigned keeps its "
+     "key, unless this gives another or an empty string", kOptional},
 };
 constexpr Field kClientNameFields[] = {kClientName};
 
@@ -202,7 +211,7 @@ constexpr CommandType kClientTypes[] = {
      .role = Role::kOrchestrator,
      .summary = "Fence every instance of a client but the given ones",
      .details = "`[]` permits none, and two permit a live migration. The blocklist still applies. Requires the feature "
-                "`client_assignment`, and with `host` also `location_fences`",
+                "`client_assignment`, with `host` also `location_fences`, and with a key `instance_keys`",
      .fields = kAssignFields,
      .example = R"({"name": "vm-1", "instance_ids": ["a1", "b2"]})",
      .apply_command = assign_client,

@@ -64,6 +64,11 @@ Status check_record(const HostRecords& records, std::string_view key, const fb::
   for (size_t index = 0; index < flatbuffers::VectorLength(client.locations()); ++index) {
     REQUIRE(map::is_valid_name(to_view(client.locations()->Get(index)->host())));
   }
+  for (size_t index = 0; index < flatbuffers::VectorLength(client.instance_keys()); ++index) {
+    const fb::InstanceKey& binding = *client.instance_keys()->Get(index);
+    REQUIRE(client.is_assigned() && map::admits_instance(client, to_view(binding.instance_id())));
+    REQUIRE(binding.public_key()->size() == map::kPublicKeySize);
+  }
   RETURN_IF_ERROR(check_namespaces(records, client, previous));
   PoolId previous_pool_id = 0;
   for (size_t index = 0; index < flatbuffers::VectorLength(client.grants()); ++index) {

@@ -255,7 +255,7 @@ TEST_F(GuardTest, KeyOfSmallOrderIsRefusedAndAuthenticatesNoOne) {
     client.name = "stored";
     client.public_keys.assign(key.begin(), key.end());
     map.records.put_record(map::make_client_key(client.name), map::encode_record(client));
-    EXPECT_FALSE(map::is_client_key(map.records, client.name, key));
+    EXPECT_FALSE(map::is_client_key(map.records, client.name, "1", key));
   }
 }
 

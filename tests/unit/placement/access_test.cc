@@ -28,10 +28,10 @@ TEST(AccessTest, MatchesOnlyWholeKeys) {
   const std::string keys = std::string(32, 'a') + std::string(32, 'b');
   RecordSet records;
   put_object(records, make_client("vm", keys, {}));
-  EXPECT_TRUE(is_client_key(records, "vm", keys.substr(0, 32)));
-  EXPECT_TRUE(is_client_key(records, "vm", keys.substr(32)));
-  EXPECT_FALSE(is_client_key(records, "vm", keys.substr(16, 32)));
-  EXPECT_FALSE(is_client_key(records, "vm", ""));
+  EXPECT_TRUE(is_client_key(records, "vm", "1", keys.substr(0, 32)));
+  EXPECT_TRUE(is_client_key(records, "vm", "1", keys.substr(32)));
+  EXPECT_FALSE(is_client_key(records, "vm", "1", keys.substr(16, 32)));
+  EXPECT_FALSE(is_client_key(records, "vm", "1", ""));
 
   fb::DaemonT daemon = make_daemon(0);
   put_object(records, daemon);
@@ -50,7 +50,7 @@ TEST(AccessTest, MalformedClientDeniesOnlyItself) {
   EXPECT_EQ(get_pool_access(*find_decoded<fb::Client>(records, make_client_key("vm")), 2), 0U);
   EXPECT_TRUE(admits_instance(records, "vm", "1"));
   EXPECT_FALSE(admits_instance(records, "other", "1"));
-  EXPECT_FALSE(is_client_key(records, "other", std::string(32, 'a')));
+  EXPECT_FALSE(is_client_key(records, "other", "1", std::string(32, 'a')));
 }
 
 }  // namespace
