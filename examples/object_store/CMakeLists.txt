@@ -1,7 +1,8 @@
 find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
 
-add_library(object_store_network OBJECT network.cc)
-target_link_libraries(object_store_network PUBLIC clustermap::client nlohmann_json::nlohmann_json)
+add_library(object_store_network OBJECT network.cc tls_socket.cc)
+target_link_libraries(object_store_network PUBLIC clustermap::client nlohmann_json::nlohmann_json OpenSSL::SSL)
 
 add_executable(object-store-daemon daemon.cc heartbeats.cc journal.cc local_copies.cc map_history.cc peering.cc
                                    primary_pg.cc)

@@ -2,6 +2,7 @@
 //   put NAME VALUE   ok, too_large (over 16 MiB as JSON), full, denied or timeout. After the last three, an attempt
 //                    may still have taken effect.
 //   get NAME         ok VALUE, absent, denied or timeout
+// The object NAMESPACE/NAME belongs to that namespace. An INSTANCE_ID that is bound to a key needs that KEY_FILE.
 // The replacement of a fenced instance is given the fence's epoch as MIN_EPOCH, and then needs no barrier.
 #include <iostream>
 #include <sstream>
@@ -33,7 +34,7 @@ std::string send_request(const clustermap::Client& client, const std::string& po
       if (response.contains("full")) return "full";
       if (response.contains("value")) return "ok " + response["value"].get<std::string>();
       return request.at("type") == "put" ? "ok" : "absent";
-    } catch (const std::runtime_error&) {
+    } catch (const std::exception&) {
       // A fenced client gets no further maps, and could look for the primary forever.
       if (client.get_status().is_denied) return "denied";
       std::this_thread::sleep_for(kRetryDelay);
@@ -47,10 +48,13 @@ std::string send_request(const clustermap::Client& client, const std::string& po
 
 int main(int argc, char** argv) try {
   if (argc != 5 && argc != 6) {
-    throw std::invalid_argument("usage: object-store-client CONFIG_FILE KEY_FILE CLIENT_NAME POOL [MIN_EPOCH]");
+    throw std::invalid_argument(
+        "usage: object-store-client CONFIG_FILE KEY_FILE CLIENT_NAME[/INSTANCE_ID] POOL [MIN_EPOCH]");
   }
-  const clustermap::PrivateKey key = clustermap::PrivateKey::load_file(argv[2]);
-  clustermap::Client client({.config_file = argv[1], .client_name = argv[3], .sections = {.access = false}}, key);
+  clustermap::ClientOptions options{.config_file = argv[1], .sections = {.access = false}};
+  std::istringstream identity(argv[3]);
+  std::getline(std::getline(identity, options.client_name, '/'), options.instance_id);
+  clustermap::Client client(options, clustermap::PrivateKey::load_file(argv[2]));
   if (argc == 6) {
     client.wait_for_epoch(std::stoull(argv[5]));
   } else {
@@ -67,13 +71,8 @@ int main(int argc, char** argv) try {
       throw std::invalid_argument("the line '" + line + "' is neither 'put NAME VALUE' nor 'get NAME'");
     }
     std::getline(words >> std::ws, value);
-    const object_store::Json request = {{"type", type},
-                                        {"name", name},
-                                        {"value", value},
-                                        {"request_number", ++request_number},
-                                        {"client_name", argv[3]},
-                                        {"instance_id", client.get_instance_id()},
-                                        {"public_key", key.get_public_key()}};
+    const object_store::Json request = {
+        {"type", type}, {"name", name}, {"value", value}, {"request_number", ++request_number}};
     std::cout << object_store::send_request(client, argv[4], request) << '\n';
   }
 } catch (const std::exception& error) {

@@ -10,6 +10,11 @@ namespace {
 
 constexpr uint64_t kCapacityBytes = 1 << 30;
 
+void require_listed_daemon(const ClusterMap& map, const clustermap::PeerIdentity& sender) {
+  if (clustermap::check_identity(map, sender) != clustermap::AccessDecision::kAllowed)
+    throw std::runtime_error("the map does not admit the sender as daemon " + std::to_string(*sender.daemon_id));
+}
+
 // Runs a PrimaryPg for each PG that the daemon is the primary of, and routes requests.
 class Daemon {
  public:
@@ -26,34 +31,19 @@ class Daemon {
                 clustermap::PrivateKey::load_file(key_file)),
         heartbeats_(client_, id) {
     client_.set_serving_rule(clustermap::ServingRule::kPeering);
+    client_.enable_namespaces();
     is_constructed_ = true;
     is_constructed_.notify_all();
+  }
+
+  void listen(const std::string& address) {
+    start_server(client_, address, std::bind_front(&Daemon::handle_request, this));
   }
 
   void boot(const std::string& address) {
     local_copies_.record_boot(client_.wait_until_fresh(clustermap::Client::Timeout::max()));
     client_.boot_daemon({address}, clustermap::Client::Timeout::max());
     local_copies_.record_completed_boot();
-  }
-
-  Json handle_request(const Json& request, const std::string& peer_ip) {
-    const std::string type = request.at("type");
-    if (type == "heartbeat") return heartbeats_.handle_request(request);
-    if (type == "declare_stopped") {
-      heartbeats_.handle_declaration(request);
-      return {};
-    }
-    heartbeats_.check_not_declared_stopped();
-    if (type != "get" && type != "put") {
-      if (request.at("receiver_instance_id") != client_.get_instance_id()) {
-        throw std::runtime_error("the address belongs to another process, of daemon " + std::to_string(id_));
-      }
-      return local_copies_.handle_request(request);
-    }
-    if (is_value_too_large(request)) return {{"too_large", true}};
-    // A real store would take the name and the key from a TLS handshake.
-    return find_primary(request)->handle_request(
-        request, {request.at("client_name"), request.at("instance_id"), request.at("public_key"), peer_ip});
   }
 
   void report_status() {
@@ -81,6 +71,36 @@ class Daemon {
   }
 
  private:
+  Json handle_request(const Json& request, const clustermap::PeerIdentity& sender) {
+    if (sender.daemon_id) return handle_daemon_request(request, sender);
+    if (request.at("type") != "get" && request.at("type") != "put")
+      throw std::runtime_error("a client may send only get and put");
+    heartbeats_.check_not_declared_stopped();
+    if (is_value_too_large(request)) return {{"too_large", true}};
+    return find_primary(request)->handle_request(request, sender);
+  }
+
+  Json handle_daemon_request(const Json& request, const clustermap::PeerIdentity& sender) {
+    const std::string type = request.at("type");
+    if (request.at("sender_id") != *sender.daemon_id ||
+        request.value("instance_id", sender.instance_id) != sender.instance_id) {
+      throw std::runtime_error("sender_id or instance_id differs from the identity of the connection");
+    }
+    // A heartbeat changes nothing here. Its answer stops a replaced process, whose key the map no longer lists.
+    if (type == "heartbeat") return heartbeats_.handle_request(request);
+    if (type == "declare_stopped") {
+      require_listed_daemon(client_.get_map(), sender);
+      heartbeats_.handle_declaration(request);
+      return {};
+    }
+    heartbeats_.check_not_declared_stopped();
+    if (request.at("receiver_instance_id") != client_.get_instance_id())
+      throw std::runtime_error("the address belongs to another process, of daemon " + std::to_string(id_));
+    // An earlier map may lack the key of a new primary.
+    require_listed_daemon(client_.wait_for_epoch(request.at("ballot").at(0), kEpochTimeout), sender);
+    return local_copies_.handle_request(request);
+  }
+
   void handle_epoch(const clustermap::EpochUpdate& update) {
     is_constructed_.wait(false);
     const ClusterMap& map = update.map;
@@ -166,7 +186,7 @@ int main(int argc, char** argv) try {
 
   // Detached threads use the daemon, so it is never destroyed.
   static auto& daemon = *new object_store::Daemon(argv[1], argv[2], argv[3], std::stoul(argv[4]));
-  object_store::start_server(argv[5], std::bind_front(&object_store::Daemon::handle_request, &daemon));
+  daemon.listen(argv[5]);
   std::thread([signals] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);

@@ -13,12 +13,15 @@ constexpr Duration kMaxAnsweredLag{1000};
 // From the sending of a heartbeat. The rest of the barrier's 3 s lets a declaration reach the peer.
 constexpr Duration kAnswerLifetime{2000};
 
-// Repeats `request` until any process answers at `address`.
-void send_declaration(const std::stop_token& stop_token, const std::string& address, const Json& request) {
+// Repeats `request` until any process answers at the receiver's address.
+void send_declaration(const std::stop_token& stop_token, const clustermap::Client& client, const Receiver& receiver,
+                      const Json& request) {
   while (!stop_token.stop_requested()) {
     const Duration start_time = get_boot_time();
     try {
-      call_address(address, request, kProbeInterval);
+      call_address(client, receiver, request, kProbeInterval);
+      return;
+    } catch (const RefusalError&) {
       return;
     } catch (const std::exception&) {
       std::this_thread::sleep_for(start_time + kProbeInterval - get_boot_time());
@@ -29,7 +32,8 @@ void send_declaration(const std::stop_token& stop_token, const std::string& addr
 // Tells a peer's process that it was declared stopped, because it may not know this daemon's address.
 class DeclarationSender {
  public:
-  DeclarationSender(DaemonId own_id, DaemonId peer_id) : own_id_(own_id), peer_id_(peer_id) {}
+  DeclarationSender(const clustermap::Client& client, DaemonId own_id, DaemonId peer_id)
+      : client_(client), own_id_(own_id), peer_id_(peer_id) {}
 
   void update_map(const ClusterMap& map) {
     if (process_ && map.is_declared_stopped(peer_id_, process_->instance_id) &&
@@ -38,12 +42,14 @@ class DeclarationSender {
                          {"sender_id", own_id_},
                          {"receiver_instance_id", process_->instance_id},
                          {"epoch", map.get_epoch()}};
-      thread_ = std::jthread(send_declaration, process_->addresses.front(), request);
+      const Receiver receiver{peer_id_, process_->addresses.front(), /*may_have_unlisted_key=*/true};
+      thread_ = std::jthread(send_declaration, std::cref(client_), receiver, request);
     }
     if (auto peer = map.find_daemon_details(peer_id_); peer && !peer->addresses.empty()) process_ = std::move(peer);
   }
 
  private:
+  const clustermap::Client& client_;
   DaemonId own_id_;
   DaemonId peer_id_;
   std::optional<clustermap::DaemonDetails> process_;  // Of the peer's latest boot.
@@ -71,13 +77,11 @@ void Heartbeats::record_epoch(Epoch epoch) {
 // A process that is cut off from the map service learns only from its peers that barriers no longer wait for it.
 Json Heartbeats::handle_request(const Json& request) const {
   const ClusterMap map = client_.get_map();
-  const auto own_daemon = map.find_daemon_details(own_id_);
   return {{"epoch", map.get_epoch()},
           {"is_sender_stopped",
            map.is_declared_stopped(request.at("sender_id"), request.at("instance_id").get<std::string>())},
           {"instance_id", client_.get_instance_id()},
-          {"witness_sequence", client_.get_witness_sequence()},
-          {"public_key", own_daemon ? own_daemon->public_key : ""}};
+          {"witness_sequence", client_.get_witness_sequence()}};
 }
 
 void Heartbeats::handle_declaration(const Json& request) {
@@ -90,15 +94,13 @@ void Heartbeats::handle_declaration(const Json& request) {
 Duration Heartbeats::send_heartbeat(const clustermap::DaemonDetails& peer, const clustermap::Heartbeat& heartbeat) {
   const Json request{{"type", "heartbeat"}, {"sender_id", own_id_}, {"instance_id", client_.get_instance_id()}};
   const Duration send_time = get_boot_time();
-  const Json response = call_address(peer.addresses.at(0), request, kProbeInterval);
+  const Json response = call_address(client_, {peer.id, peer.addresses.at(0)}, request, kProbeInterval);
   const Epoch epoch = response.at("epoch");
   const Duration lag = measure_lag(epoch, send_time);
   const std::lock_guard lock(mutex_);
-  // A stale map does not name a peer that has restarted, whose key still shows that it is of this cluster.
-  if (response.at("public_key") == peer.public_key) {
-    if (response.at("is_sender_stopped")) stopped_epoch_ = std::max(stopped_epoch_, epoch);
-    answer_expiry_times_[peer.id] = send_time + kAnswerLifetime;
-  }
+  // A stale map does not name a peer that has restarted, whose key still proves that it is that daemon.
+  if (response.at("is_sender_stopped")) stopped_epoch_ = std::max(stopped_epoch_, epoch);
+  answer_expiry_times_[peer.id] = send_time + kAnswerLifetime;
   if (response.at("instance_id") != peer.instance_id)
     throw std::runtime_error("the address belongs to another process");
   // A majority of witnesses that have since been replaced proves nothing.
@@ -145,7 +147,7 @@ void Heartbeats::probe_peer(const std::stop_token& stop_token, DaemonId peer_id)
   Epoch up_from_epoch = 0;
   int failure_count = 0;
   bool is_reported = false;
-  DeclarationSender declaration_sender(own_id_, peer_id);
+  DeclarationSender declaration_sender(client_, own_id_, peer_id);
   while (!stop_token.stop_requested()) {
     const Duration start_time = get_boot_time();
     Duration lag{};

@@ -63,11 +63,11 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
   const ClusterMap& map = *serving_map;
   if (map.has_flag("pause")) throw std::runtime_error("the flag pause is set");
   const bool is_write = request.at("type") == "put";
-  const auto decision = map.authorize_client(credentials, pg_.id.pool_id,
-                                             is_write ? clustermap::Access::kWrite : clustermap::Access::kRead);
+  const std::string name = request.at("name");
+  const auto decision = map.authorize_namespace(credentials, pg_.id.pool_id, get_namespace_name(name),
+                                                is_write ? clustermap::Access::kWrite : clustermap::Access::kRead);
   if (decision != clustermap::AccessDecision::kAllowed) return {{"denied", true}};
 
-  const std::string name = request.at("name");
   const Json stored = pg_.read_changes(*pg_.mapping.primary, {&name, 1}).at(name);
   Object object = stored.is_null() ? Object() : stored.get<Object>();
   if (!is_write) {
@@ -75,8 +75,9 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
     return stored.is_null() ? Json::object() : Json{{"value", object.value}};
   }
   const uint64_t request_number = request.at("request_number");
-  const bool is_applied =
-      std::exchange(object.request_numbers[credentials.instance_id], request_number) >= request_number;
+  // Instance ids are unique only within one client.
+  uint64_t& last_request_number = object.request_numbers[credentials.name + '/' + credentials.instance_id];
+  const bool is_applied = std::exchange(last_request_number, request_number) >= request_number;
   if (is_applied) return Json::object();
   const auto is_full = [&map](DaemonId id) { return map.find_daemon_details(id).value().is_full; };
   if (map.is_pool_full(pg_.id.pool_id) || std::ranges::any_of(list_ids(pg_.mapping.acting), is_full))

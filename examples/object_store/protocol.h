@@ -91,6 +91,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
                                    first_boot_epoch, map_history, lease_holder_id, lease_holder_instance_id,
                                    lease_remaining_ms)
 
+// The first request of each connection is "hello", with a "proof" of identity, and returns the receiver's. A daemon's
+// "sender_id" and "instance_id" must be those of its proof.
 // A daemon's request names the process that it is for in "receiver_instance_id", because another one may have its
 // address. From a primary to a daemon with a copy, with "sender_id", "pool_id", "pg", "pg_count" and "ballot":
 //   query                                  Returns a CopyInfo, and stops every earlier primary.
@@ -98,13 +100,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
 //   write     objects, started_epoch?      Atomic. A null object is deleted.
 //   backfill  objects                      As write, and marks the copy as partial.
 //   lease     duration_ms, instance_id     Replaces the sender's lease, and returns the daemon's epoch.
-// From a client to a primary, with "epoch", "pool_id", "name" and the fields of clustermap::ClientCredentials:
+// From a client to a primary, with "epoch", "pool_id" and "name":
 //   get                                    Returns {"value"}, {} or {"denied"}. After an error the client retries.
 //   put       value, request_number        Returns {}, {"denied"}, {"full"} or {"too_large"}.
 // Between daemons:
-//   heartbeat sender_id, instance_id       Any process returns {"epoch", "is_sender_stopped", "instance_id",
-//                                          "public_key"}.
-//   declare_stopped sender_id, receiver_instance_id, epoch    Any process returns null.
+//   heartbeat sender_id, instance_id       Any process of the daemon returns {"epoch", "is_sender_stopped",
+//                                          "instance_id", "witness_sequence"}.
+//   declare_stopped sender_id, receiver_instance_id, epoch    Any process of the daemon returns null.
+
+// The object NAMESPACE/NAME belongs to that namespace. Returns an empty string for a name without a slash.
+inline std::string get_namespace_name(const std::string& object_name) {
+  const size_t slash_index = object_name.find('/');
+  return slash_index == std::string::npos ? "" : object_name.substr(0, slash_index);
+}
 
 inline bool is_value_too_large(const Json& request) {
   return request.at("type") == "put" && request.at("value").dump().size() > kMaxValueBytes;
@@ -119,7 +127,7 @@ inline Json call_daemon(const clustermap::Client& client, const ClusterMap& map,
   if (!daemon || !daemon->is_up) throw std::runtime_error("daemon " + std::to_string(id) + " is down");
   request["receiver_instance_id"] = daemon->instance_id;
   const Duration deadline = get_boot_time() + kMaxCallDuration;
-  return call_address(daemon->addresses.at(0), request, kCallTimeout, [&] {
+  return call_address(client, {id, daemon->addresses.at(0)}, request, kCallTimeout, [&] {
     const auto newest_daemon = client.get_map().find_daemon_details(id);
     return get_boot_time() < deadline && newest_daemon && newest_daemon->is_up &&
            newest_daemon->instance_id == daemon->instance_id && is_required();

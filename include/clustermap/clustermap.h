@@ -428,7 +428,8 @@ clustermap_error clustermap_verify_proof_signature(const clustermap_client* clie
                                                    size_t proof_size, const uint8_t* channel_binding,
                                                    size_t binding_size, const char* peer_address,
                                                    clustermap_peer* peer);
-/* Call it for each request. Only CLUSTERMAP_OK allows the peer. A denial is CLUSTERMAP_UNAUTHENTICATED or _BLOCKLISTED. */
+/* Call it for each request. Only CLUSTERMAP_OK allows the peer. A denial is CLUSTERMAP_UNAUTHENTICATED or _BLOCKLISTED.
+ */
 clustermap_error clustermap_check_identity(const clustermap_map* map, const clustermap_peer* peer);
 
 /* For daemons. These start a request, and `daemon_phase` shows its progress. `addresses` are IP:PORT. */

@@ -253,7 +253,8 @@ AccessDecision check_identity(const ClusterMap& map, const PeerIdentity& peer) {
   const ClusterMap::State& state = map.get_state();
   const RecordSet& records = require_section(state, peer.daemon_id ? Section::kTopology : Section::kAccess);
   if (!peer.daemon_id)
-    return check_client_identity(records, map::find_decoded<fb::Client>(records, map::make_client_key(peer.name)), peer);
+    return check_client_identity(records, map::find_decoded<fb::Client>(records, map::make_client_key(peer.name)),
+                                 peer);
   const map::IpAddress address = client::parse_peer_address(peer.address);
   if (!map::is_daemon_key(records, *peer.daemon_id, decode_base64(peer.public_key).value_or("")))
     return AccessDecision::kUnauthenticated;

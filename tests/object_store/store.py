@@ -2,21 +2,22 @@
 
 import contextlib
 import itertools
-import json
 import math
 import os
 import random
 import signal
-import socket
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from clustermap.subscriber import load_private_key
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Agent, create_key_file
+from harness.identity_proofs import make_proof
 from harness.library import LineProcess
 from harness.map_route import MapRoute
+from object_store.connection import Connection
 from object_store.linearizability import Operation, find_violations
 from object_store.network import DataNetwork
 
@@ -52,8 +53,11 @@ class Daemon:
         store.callback(self.kill)
 
     def start(self):
-        command = [BINARY_DIRECTORY / "object-store-daemon", self.config_file, self.key_file or self.store.key_file]
-        command += [self.directory, str(self.id), f"127.0.0.1:{self.port}", f"127.0.0.1:{self.port + 1}"]
+        command = [self.store.program_directory / "object-store-daemon", self.config_file]
+        command += [self.key_file or self.store.key_file, self.directory, str(self.id), f"127.0.0.1:{self.port}"]
+        # The proxy needs TLS, which the programs of release 0.5 lack.
+        if self.store.program_directory == BINARY_DIRECTORY:
+            command.append(f"127.0.0.1:{self.port + 1}")
         with self.log_file.open("ab") as log:
             environment = self.agent.make_environment() if self.agent else os.environ
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
@@ -70,13 +74,18 @@ class Daemon:
         self.key_file = self.directory.with_suffix(".pem")
         self.store.apply_command("daemon.replace", id=self.id, public_key=create_key_file(self.key_file), force=True)
 
-    def send_request(self, **fields):
+    def make_proof(self, connection, prover="client/vm", instance_id="outdated", private_key=None):
+        arguments = self.store.cluster.cluster_id, connection.channel_binding, f"daemon/{self.id}", prover, instance_id
+        return make_proof(private_key or self.store.private_key, *arguments)
+
+    def send_request(self, prover="client/vm", instance_id="outdated", private_key=None, **fields):
         """Asks this daemon, as a client with an outdated map would. Returns the response, or {} after a timeout."""
-        request = {"epoch": 0, "pool_id": self.store.pool_id, "client_name": "vm", "public_key": self.store.public_key}
         try:
-            with socket.create_connection(("127.0.0.1", self.port), timeout=2) as connection:
-                connection.sendall(json.dumps(request | {"instance_id": "outdated"} | fields).encode() + b"\n")
-                return json.loads(connection.makefile().readline() or "{}")
+            with Connection(self.port, timeout_s=2) as connection:
+                response = connection.send_hello(self.make_proof(connection, prover, instance_id, private_key))
+                if "result" not in response:
+                    return response
+                return connection.send_request(**{"epoch": 0, "pool_id": self.store.pool_id} | fields)
         except OSError:
             return {}
 
@@ -100,10 +109,11 @@ class Daemon:
 
 
 class Client:
-    def __init__(self, store, min_epoch=None):
+    def __init__(self, store, min_epoch=None, name="vm", key_file=None):
+        """`name` is CLIENT_NAME or CLIENT_NAME/INSTANCE_ID."""
         self.store = store
-        command = [BINARY_DIRECTORY / "object-store-client", store.cluster.client_config_file, store.key_file]
-        command += ["vm", POOL_NAME] + ([str(min_epoch)] if min_epoch else [])
+        command = [store.program_directory / "object-store-client", store.cluster.client_config_file]
+        command += [key_file or store.key_file, name, POOL_NAME] + ([str(min_epoch)] if min_epoch else [])
         self.process = LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         store.enter_context(self.process)
         store.callback(self.process.kill)
@@ -135,17 +145,24 @@ class Client:
 class Store(contextlib.ExitStack):
     """One pool with three copies in different racks."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, program_directory=BINARY_DIRECTORY):
         super().__init__()
         self.cluster = cluster
+        self.program_directory = program_directory
         self.key_file = cluster.directory / "store.pem"
         self.public_key = create_key_file(self.key_file)
+        self.private_key = load_private_key(self.key_file)
         self.operations = []
         self.value_numbers = itertools.count()
 
-    def start(self, pg_count, object_count=1, flags=(), has_only_agents=False, rack_sizes=RACK_SIZES, sites=None):
-        """By default every other daemon has an agent. `sites` has the site of each rack, and each gets one copy."""
-        self.network = self.enter_context(DataNetwork())
+    def start(
+        self, pg_count, object_count=1, flags=(), has_only_agents=False, rack_sizes=RACK_SIZES, sites=None, **fields
+    ):
+        """By default every other daemon has an agent. `sites` has the site of each rack, and each gets one copy.
+
+        `fields` are further ones of pool.create.
+        """
+        self.network = self.enter_context(DataNetwork(self.cluster))
         for feature in ("acting_sets", "gradual_splits"):
             self.apply_command("feature.require", feature=feature)
         for flag in flags:
@@ -155,8 +172,8 @@ class Store(contextlib.ExitStack):
         for rack_index, site in enumerate(sites or ()):
             self.apply_command("rack.move", rack=f"rack{rack_index}", site=site)
         self.start_daemons()
-        failure_domain = "site" if sites else "rack"
-        self.apply_command("pool.create", name=POOL_NAME, pg_count=pg_count, size=3, failure_domain=failure_domain)
+        fields["failure_domain"] = "site" if sites else "rack"
+        self.apply_command("pool.create", name=POOL_NAME, pg_count=pg_count, size=3, **fields)
         self.pool_id = self.get_json(f"/v1/pools/{POOL_NAME}")["item"]["id"]
         self.apply_command("client.grant", name="vm", public_keys=[self.public_key], pools={POOL_NAME: "rw"})
         self.client = Client(self)

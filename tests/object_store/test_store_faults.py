@@ -19,7 +19,8 @@ HOT_OBJECT_COUNT = 10
 def shared_store(open_cluster):
     with open_cluster(member_count=3, settings=SETTINGS) as cluster, Store(cluster) as store:
         # Each PG has too many objects to move without a backfill.
-        yield store.start(pg_count=8, object_count=240)
+        # Upgraded clusters keep placement version 1. The other tests of the store have the latest.
+        yield store.start(pg_count=8, object_count=240, placement_version=1)
 
 
 @pytest.fixture

@@ -101,8 +101,8 @@ def test_daemon_does_not_answer_for_the_previous_owner_of_its_address(start_stor
     )
     restarted.start()
     start_daemons(store, 4)
-    wait_until(lambda: responses, "an answer at the address of daemon 0")
-    assert "the address belongs to another process, of daemon 1" in responses[0].get("error", "")
+    store.wait_for_blocked_pg("the proof is for daemon/0, but this process is daemon/1")
+    assert responses == []
     store.start_daemons()
     assert store.client.read_object(NAME) == value
 

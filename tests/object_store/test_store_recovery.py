@@ -144,7 +144,8 @@ def test_manual_runs_as_written(create_cluster):
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(shell.pid, signal.SIGKILL)
-    assert shell.returncode == 0 and [line for line in lines if line.startswith("ok")] == ["ok", "ok hello"]
+    assert shell.returncode == 0
+    assert [line for line in lines if line.startswith(("ok", "denied"))] == ["ok", "ok hello", "denied"]
 
 
 def read_from_deposed_primary(store):

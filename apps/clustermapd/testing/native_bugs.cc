@@ -92,7 +92,8 @@ bool call_is_client_key(const RecordReader& records, std::string_view name, std:
 bool wrap_is_client_key(const RecordReader& records, std::string_view name, std::string_view instance_id,
                         std::string_view public_key) asm("__wrap_" IS_CLIENT_KEY_SYMBOL);
 
-bool wrap_is_client_key(const RecordReader& records, std::string_view name, std::string_view instance_id, std::string_view public_key) {
+bool wrap_is_client_key(const RecordReader& records, std::string_view name, std::string_view instance_id,
+                        std::string_view public_key) {
   const bool is_listed = call_is_client_key(records, name, instance_id, public_key);
   if (is_listed) run_requested_bug("admission", name, "");
   return is_listed;

@@ -126,7 +126,8 @@ PeerIdentity verify_proof_signature(const LocalParty& verifier, std::string_view
 void require_identity(const ClusterMap& map, const PeerIdentity& peer) {
   const AccessDecision decision = check_identity(map, peer);
   if (decision == AccessDecision::kAllowed) return;
-  const std::string process = fmt::format("instance {} of {}", peer.instance_id, format_principal(peer.daemon_id, peer.name));
+  const std::string process =
+      fmt::format("instance {} of {}", peer.instance_id, format_principal(peer.daemon_id, peer.name));
   if (decision == AccessDecision::kUnauthenticated) {
     throw_error(ErrorCode::kUnauthenticated,
                 fmt::format("epoch {} does not list the key {} for {}", map.get_epoch(), peer.public_key, process));

@@ -158,7 +158,8 @@ void estimate_client_fuel(const RecordReader& records, const JsonValue& fields, 
   if (const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(fields.get_text("name")))) {
     const size_t namespace_count = flatbuffers::VectorLength(client->namespaces());
     estimate.add_references(flatbuffers::VectorLength(client->grants()) +
-                            flatbuffers::VectorLength(client->locations()) + flatbuffers::VectorLength(client->instance_keys()) + namespace_count);
+                            flatbuffers::VectorLength(client->locations()) +
+                            flatbuffers::VectorLength(client->instance_keys()) + namespace_count);
     if (fields.get_text("type") == "client.revoke") estimate_namespace_fuel(namespace_count, estimate);
   }
 }
@@ -185,7 +186,8 @@ constexpr Field kAssignFields[] = {
      "The host of those that are assigned for the first time, or if there is none, of those without a host", kOptional},
     {"instance_keys", kInstanceKeys,
      "By instance id, the only key with which that instance is accepted. An instance that stays assigned keeps its "
-     "key, unless this gives another or an empty string", kOptional},
+     "key, unless this gives another or an empty string",
+     kOptional},
 };
 constexpr Field kClientNameFields[] = {kClientName};
 
