@@ -24,7 +24,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "PGs serve no writes ({{ $labels.code }}); see `clustermapctl usage`."
+          summary: "PGs serve no writes ({{ $labels.code }}); `clustermapctl pg list` shows what blocks them."
       - alert: ClustermapRackDown
         expr: >
           max by (rack) (clustermap_daemons{state="down_in"} > ignoring (state) clustermap_daemons{state="up_in"}
@@ -117,3 +117,47 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than a fifth of the subscribers have disconnected.
+      - alert: ClustermapDaemonsRestarting
+        expr: max by (code) (clustermap_health_warnings{code=~"daemons_restarting|boots_delayed"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Daemons do not stay up ({{ $labels.code }}); `clustermapctl health` names them."
+      - alert: ClustermapTokenExpiring
+        expr: max by (code) (clustermap_health_warnings{code=~"token_expiring|token_expired"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An API token needs rotation ({{ $labels.code }}); `clustermapctl health` names it."
+  # These need /v1/metrics, scraped as the job "clustermap-storage".
+  - name: clustermap-storage
+    rules:
+      - alert: ClustermapUsageUnknown
+        expr: max(up{job="clustermap-storage"}) == 0 or max(clustermap_usage_known) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No member supplies the usage, so no pool's alert can fire; check the token of Prometheus.
+      - alert: ClustermapPoolNearlyFull
+        expr: >
+          max by (pool) (clustermap_pool_available_bytes / (clustermap_pool_available_bytes + clustermap_pool_used_bytes))
+          < 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Pool {{ $labels.pool }} has less than 10% left; see `clustermapctl usage`."
+      - alert: ClustermapPoolFilling
+        expr: predict_linear(max by (pool) (clustermap_pool_available_bytes)[6h:5m], 7 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Pool {{ $labels.pool }} will be full within a week."
+      - alert: ClustermapBackupOverdue
+        expr: min(clustermap_backup_age_seconds) > 48 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: No backup was recorded for 48 hours; check clustermap-backup.timer.
+      - alert: ClustermapCertificateExpiring
+        expr: min by (kind, name) (clustermap_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.kind }} {{ $labels.name }} expires within a week."

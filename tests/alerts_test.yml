@@ -118,3 +118,76 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: The p99 of propagation exceeds 500 ms; `clustermapctl propagation` names who lags.}
+
+  - name: A crash loop fires after 5 minutes, and an expiring token at once
+    interval: 1m
+    input_series:
+      - {series: 'clustermap_health_warnings{code="daemons_restarting"}', values: 1x10}
+      - {series: 'clustermap_health_warnings{code="token_expiring"}', values: _x5 1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ClustermapDaemonsRestarting}
+      - {eval_time: 4m, alertname: ClustermapTokenExpiring}
+      - eval_time: 6m
+        alertname: ClustermapDaemonsRestarting
+        exp_alerts:
+          - exp_labels: {severity: warning, code: daemons_restarting}
+            exp_annotations: {summary: Daemons do not stay up (daemons_restarting); `clustermapctl health` names them.}
+      - eval_time: 6m
+        alertname: ClustermapTokenExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, code: token_expiring}
+            exp_annotations: {summary: An API token needs rotation (token_expiring); `clustermapctl health` names it.}
+
+  - name: The usage is unknown only if no member supplies it, as after the expiry of the scraper's token
+    interval: 1m
+    input_series:
+      - {series: 'up{job="clustermap-storage",instance="a"}', values: 1x10 0x20}
+      - {series: 'up{job="clustermap-storage",instance="b"}', values: 1x10 0x20}
+      - {series: 'clustermap_usage_known{instance="a"}', values: 1x10 stale}
+      - {series: 'clustermap_usage_known{instance="b"}', values: 0x10 stale}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ClustermapUsageUnknown}
+      - eval_time: 20m
+        alertname: ClustermapUsageUnknown
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: No member supplies the usage, so no pool's alert can fire; check the token of Prometheus.
+
+  - name: A pool fires when little is left, or when it fills quickly
+    interval: 5m
+    input_series:
+      - {series: 'clustermap_pool_available_bytes{pool="static"}', values: 50x30}
+      - {series: 'clustermap_pool_used_bytes{pool="static"}', values: 950x30}
+      - {series: 'clustermap_pool_available_bytes{pool="growing"}', values: 1000-1x30}
+      - {series: 'clustermap_pool_used_bytes{pool="growing"}', values: 0+1x30}
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: ClustermapPoolNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: static}
+            exp_annotations: {summary: Pool static has less than 10% left; see `clustermapctl usage`.}
+      - eval_time: 2h
+        alertname: ClustermapPoolFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: growing}
+            exp_annotations: {summary: Pool growing will be full within a week.}
+
+  - name: A backup and a certificate fire when their time has come
+    interval: 1m
+    input_series:
+      - {series: clustermap_backup_age_seconds, values: 172500+60x20}
+      - {series: 'clustermap_certificate_expiry_timestamp_seconds{kind="member",name="2"}', values: 605100x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ClustermapBackupOverdue}
+      - {eval_time: 4m, alertname: ClustermapCertificateExpiring}
+      - eval_time: 10m
+        alertname: ClustermapBackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: No backup was recorded for 48 hours; check clustermap-backup.timer.}
+      - eval_time: 10m
+        alertname: ClustermapCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: critical, kind: member, name: "2"}
+            exp_annotations: {summary: The certificate of member 2 expires within a week.}

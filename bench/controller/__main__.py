@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from controller.storage_reads import StorageReaders
 from harness import Cluster
 from harness.cluster import BINARY_DIRECTORY, Member
 from reads.support import TimedConnection
@@ -42,6 +43,7 @@ class Scenario:
 
 
 SCENARIOS = {
+    "reference": Scenario(4_000, 131_072, range(3_800, 4_000)),
     "region": Scenario(40_000, 1_310_720, range(36_000, 40_000), marks_out=True),
     # Of each site, the racks with the lowest numbers are the witnesses.
     "region-with-witness": Scenario(40_000, 1_310_720, range(27_200, 31_200)),
@@ -80,7 +82,7 @@ def probe_commits(member: Member, latencies_ms: list[float], stop_event: threadi
         latencies_ms.append(1000 * (time.monotonic() - start_time))
 
 
-def run_scenario(cluster: Cluster, scenario: Scenario, timeout_s: int) -> None:
+def run_scenario(cluster: Cluster, scenario: Scenario, timeout_s: int, reader_count: int) -> None:
     cluster.start()
     create_map(cluster, scenario)
     leader = cluster.wait_for_leader()
@@ -94,13 +96,17 @@ def run_scenario(cluster: Cluster, scenario: Scenario, timeout_s: int) -> None:
     with contextlib.ExitStack() as stack:
         stack.callback(prober.join)
         stack.callback(stop_event.set)
+        readers, read_rows = stack.enter_context(contextlib.closing(StorageReaders(follower, reader_count))), []
         mock = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
         for result in map(json.loads, mock.stdout or ()):
             stage, times_s = result["stage"], result["epoch_times_s"]
             if stage in ("boot", "failure", "peering"):
                 cells = f"{times_s[-1]:.2f} | {len(times_s)} | {max(latencies_ms, default=0):.0f}"
                 print(f"| {stage} | {cells} | {' '.join(f'{time_s:.2f}' for time_s in times_s[:5])} |", flush=True)
+            elif stage == "status":
+                print(f"| status | | | {max(latencies_ms, default=0):.0f} | |", flush=True)
             latencies_ms.clear()
+            read_rows += readers.take_table_rows(stage)
             if stage == "status" and scenario.kills_leader:
                 leader.kill()
             elif stage == "failure" and scenario.marks_out:
@@ -110,6 +116,9 @@ def run_scenario(cluster: Cluster, scenario: Scenario, timeout_s: int) -> None:
                 break
         else:
             raise SystemExit(f"mock-daemons ended with status {mock.wait()}; timeout_s is {timeout_s}")
+    if read_rows:
+        print("\n| stage | read | count | median, ms | max, ms |\n| --- | --- | --: | --: | --: |")
+        print(*read_rows, sep="\n")
 
 
 def main() -> None:
@@ -117,11 +126,12 @@ def main() -> None:
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--program", default="clustermapd", help="a name in build/release/bin, or an absolute path")
     parser.add_argument("--timeout", type=int, default=180, help="seconds for all stages")
+    parser.add_argument("--readers", type=int, default=0, help="concurrent readers of PG lists and metrics")
     options = parser.parse_args()
     print("| stage | s | epochs | slowest other commit, ms | first epochs, s |\n| --- | --: | --: | --: | --- |")
     with tempfile.TemporaryDirectory() as directory:
         with Cluster(Path(directory) / "cluster", options.program, member_count=3) as cluster:
-            run_scenario(cluster, SCENARIOS[options.scenario], options.timeout)
+            run_scenario(cluster, SCENARIOS[options.scenario], options.timeout, options.readers)
 
 
 if __name__ == "__main__":

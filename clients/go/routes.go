@@ -252,6 +252,11 @@ func (client *Client) GetUsage(ctx context.Context, query GetUsageQuery) (*Usage
 	return readJSON[Usage](ctx, client, "/v1/usage", query)
 }
 
+// ListPGs sends GET /v1/pgs. List PGs with their reported state and what blocks each, by pool id and PG.
+func (client *Client) ListPGs(ctx context.Context, query ListPGsQuery) (*PGPage, error) {
+	return readJSON[PGPage](ctx, client, "/v1/pgs", query)
+}
+
 // PlanBalance sends GET /v1/balance. Plan overrides that even out the PG counts, and get the commands of the
 // first step.
 func (client *Client) PlanBalance(ctx context.Context, query PlanBalanceQuery) (*BalancePlan, error) {

@@ -880,12 +880,13 @@ type FaultItem struct {
 }
 
 type FaultPage struct {
-	Epoch      int64        `json:"epoch"`
-	Hash       string       `json:"hash"`
-	Stale      bool         `json:"stale"`
-	NextCursor *string      `json:"next_cursor"`
-	Items      []Fault      `json:"items"`
-	Groups     []FaultGroup `json:"groups"`
+	Epoch      int64   `json:"epoch"`
+	Hash       string  `json:"hash"`
+	Stale      bool    `json:"stale"`
+	NextCursor *string `json:"next_cursor"`
+	Items      []Fault `json:"items"`
+	// The items by cause. The first page also counts the newest fault of every other cause.
+	Groups []FaultGroup `json:"groups"`
 }
 
 type Feature string
@@ -1683,6 +1684,23 @@ type ListOverridesResponse struct {
 	Items      []Override `json:"items"`
 }
 
+type ListPGsQuery struct {
+	Pool *string `json:"pool,omitempty"`
+	// Needs pool.
+	PG *int64 `json:"pg,omitempty"`
+	// Comma-separated states, or below_min_size. A PG must match one.
+	State *string `json:"state,omitempty"`
+	// Only the PGs that this daemon holds, serves or blocks.
+	Daemon *int64 `json:"daemon,omitempty"`
+	Limit  *int64 `json:"limit,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor *string `json:"cursor,omitempty"`
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
 type ListPoolsQuery struct {
 	Limit *int64 `json:"limit,omitempty"`
 	// The next_cursor of the previous page.
@@ -2051,6 +2069,50 @@ type OverruleClaimsBody struct {
 	// daemon:ID, agent:HOST or relay:NAME.
 	Subscriber string `json:"subscriber"`
 }
+
+type PG struct {
+	Pool  string  `json:"pool"`
+	PG    int64   `json:"pg"`
+	State PGState `json:"state"`
+	// By the map alone, because daemons have failed.
+	BelowMinSize bool `json:"below_min_size"`
+	// When the current leader saw this state begin.
+	SinceMs int64 `json:"since_ms"`
+	// The daemons that keep it from being clean.
+	BlockedBy []int64 `json:"blocked_by"`
+	// Why it is not clean.
+	Reason *string `json:"reason"`
+	// Those that have every acknowledged write, and have not booted since the report.
+	CompleteDaemons []int64 `json:"complete_daemons"`
+	// Where it belongs.
+	Daemons []*int64 `json:"daemons"`
+	// Null if it is down.
+	Acting         []*int64 `json:"acting"`
+	UsedBytes      int64    `json:"used_bytes"`
+	LastCleanEpoch *int64   `json:"last_clean_epoch"`
+}
+
+type PGPage struct {
+	Epoch      int64   `json:"epoch"`
+	Hash       string  `json:"hash"`
+	Stale      bool    `json:"stale"`
+	NextCursor *string `json:"next_cursor"`
+	Items      []PG    `json:"items"`
+	// The items show the map of this epoch, which may precede `epoch` after a large change.
+	PlacementEpoch int64 `json:"placement_epoch"`
+	// Some daemon has reported, now or earlier.
+	HasReports bool `json:"has_reports"`
+}
+
+type PGState string
+
+const (
+	PGStateClean      PGState = "clean"
+	PGStateDegraded   PGState = "degraded"
+	PGStateInactive   PGState = "inactive"
+	PGStateUnreported PGState = "unreported"
+	PGStateUnplaced   PGState = "unplaced"
+)
 
 type PendingPG struct {
 	Pool string `json:"pool"`

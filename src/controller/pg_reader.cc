@@ -24,7 +24,8 @@ bool is_selected(const pb::PgSelection& selection, const PgAnalyzer& analyzer, c
 void PgReader::add_query(const pb::ControllerQuery& query, AnswerHandler on_answer) {
   const auto has_same_id = [&](const auto& job) { return job->query.query_id() == query.query_id(); };
   if (jobs_.size() >= kMaxJobCount || std::ranges::any_of(jobs_, has_same_id)) return;
-  jobs_.push_back(std::make_shared<Job>(query, std::move(on_answer)));
+  const std::chrono::milliseconds max_wait(query.pg_selection().max_wait_ms());
+  jobs_.push_back(std::make_shared<Job>(query, std::move(on_answer), net::Clock::now() + max_wait));
   jobs_.back()->next_position = query.pg_selection().first_position();
   start_slice();
 }
@@ -47,15 +48,14 @@ void PgReader::clear_queries() {
   analysis_ = nullptr;
 }
 
-bool PgReader::is_ready(const pb::ControllerQuery& query) const {
-  if (query.pg_selection().is_continuation()) return true;
-  return query.min_epoch() <= (placement_epoch_ <= analyzed_epoch_ ? epoch_ : analyzed_epoch_);
-}
-
 void PgReader::start_slice() {
   if (is_slice_running_ || analysis_ == nullptr) return;
-  const auto entry = std::ranges::find_if(jobs_, [this](const auto& job) { return is_ready(job->query); });
+  const auto entry = std::ranges::find_if(jobs_, [this, now = net::Clock::now()](const auto& job) {
+    return job->query.min_epoch() <= get_placement_epoch() || now >= job->wait_end_time;
+  });
   if (entry == jobs_.end()) return;
+  if ((*entry)->query.has_pg_selection() && !(*entry)->answer.has_pg_page())
+    (*entry)->answer.mutable_pg_page()->set_placement_epoch(get_placement_epoch());
   is_slice_running_ = true;
   background_.run_task(
       [this, job = *entry, full_ratio = full_ratio_] {
@@ -82,6 +82,7 @@ void PgReader::finish_job(Job& job) {
 bool PgReader::list_pgs(Job& job) {
   const pb::PgSelection& selection = job.query.pg_selection();
   pb::PgPage& page = *job.answer.mutable_pg_page();
+  job.answer.set_expects_reports(analyzer_.expects_reports());
   page.set_exceeds_pg_limit(!analyzer_.try_update_pgs());
   if (page.exceeds_pg_limit()) return true;
   const net::Clock::time_point end_time = net::Clock::now() + kSliceDuration;

@@ -34,13 +34,16 @@ class PgReader {
   struct Job {
     pb::ControllerQuery query;
     AnswerHandler on_answer;
+    // Until then it waits for an analysis that has the placements of the query's epoch.
+    net::Clock::time_point wait_end_time;
     // A slice owns these while it runs.
     pb::ControllerAnswer answer{};
     uint64_t next_position = 0;
     std::map<std::string, uint64_t, std::less<>> available_bytes{};  // By pool name.
   };
 
-  bool is_ready(const pb::ControllerQuery& query) const;
+  // The latest epoch whose placements are those of the analysis.
+  EpochNumber get_placement_epoch() const { return placement_epoch_ <= analyzed_epoch_ ? epoch_ : analyzed_epoch_; }
   void start_slice();
   void finish_job(Job& job);
   // Both run on the thread of `background_`, and return true once `job` is complete.

@@ -51,6 +51,12 @@ void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNotice
         pg.state(),      {ids.begin(), ids.begin() + std::min<int>(ids.size(), map::kMaxPlacementSize)},
         pg.byte_count(), pg.last_clean_epoch(),
         message.epoch(), now};
+    if (const auto& blocker_ids = pg.blocker_ids(); !blocker_ids.empty()) {
+      report.blocker_ids[{pg.pool_id(), pg.pg()}].assign(
+          blocker_ids.begin(), blocker_ids.begin() + std::min(blocker_ids.size(), kMaxBlockerCount));
+    } else if (!report.blocker_ids.empty()) {
+      report.blocker_ids.erase({pg.pool_id(), pg.pg()});
+    }
   }
   pg_report_count_ += report.pgs.size();
 }

@@ -29,6 +29,7 @@ struct Components {
   net::BackgroundThread background;  // Must not wait for the disk, because /metrics needs it.
   InstanceRegistry instances;
   net::BackgroundThread backup_thread{loop};
+  net::BackgroundThread storage_thread{loop};  // Formats PG lists and metrics, so that no fence waits for that.
   Planner planner;
   PoolHistory pool_history;
   FilteredWatches watches{loop, replica, pool_history};

@@ -48,6 +48,7 @@ class ReportingFleet:
         self.pgs: list[dict[str, Any]] = [{"pool_id": 1, "state": "CLEAN", "complete_daemon_ids": [0, 1, 2]}]
         self.report_epoch: int | None = None
         self.used_bytes = 1
+        self.capacity_bytes = 1
         self.silent_ids: set[int] = set()
         self.connections = []
         for daemon_id in range(12):
@@ -100,7 +101,7 @@ class ReportingFleet:
         notice: dict[str, Any] = {"beacon": True}
         if self._is_reporting:
             epoch = self.leader.get_status()["epoch"]
-            usage = {"used_bytes": self.used_bytes, "capacity_bytes": 1}
+            usage = {"used_bytes": self.used_bytes, "capacity_bytes": self.capacity_bytes}
             notice = {"status_report": {"epoch": self.report_epoch or epoch, "pgs": self.pgs} | usage}
         for daemon_id in set(range(len(self.connections))) - self.silent_ids:
             self.send_notice(daemon_id, **notice)

@@ -340,6 +340,20 @@ class Client(Transport):
     def get_usage(self) -> responses.Usage:
         return cast(responses.Usage, self.read_json("/v1/usage", None, _REPORT_WAIT_S))
 
+    def list_pgs(
+        self, *, pool: str | None = None, state: str | None = None, daemon: int | None = None, limit: int | None = None
+    ) -> responses.PgPage:
+        """`state` is a comma-separated list of states, which may include below_min_size."""
+        parameters = {"pool": pool, "state": state, "daemon": daemon}
+        return cast(responses.PgPage, self.read_list("/v1/pgs", parameters, limit))
+
+    def get_pg(self, pool: str, pg: int) -> Item[responses.Pg]:
+        page = self.read_json("/v1/pgs", {"pool": pool, "pg": pg}, _REPORT_WAIT_S)
+        if not page["items"]:
+            message = f"pool {pool} has no PG {pg} in epoch {page['placement_epoch']}, which the leader has analyzed"
+            raise NotFoundError({"error": {"code": "not_found", "message": message}})
+        return Item(epoch=page["epoch"], hash=page["hash"], stale=page["stale"], item=page["items"][0])
+
     def add_member(self, member_id: int, address: str, request_id: str | None = None) -> Result:
         return cast(Result, self.send_write("POST", "/v1/members", {"id": member_id, "address": address}, request_id))
 

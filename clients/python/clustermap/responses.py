@@ -523,6 +523,29 @@ class Usage(State):
     daemons: list[DaemonUsage]
 
 
+PgState = Literal["clean", "degraded", "inactive", "unreported", "unplaced"]
+
+
+class Pg(TypedDict):
+    pool: str
+    pg: int
+    state: PgState
+    below_min_size: bool
+    since_ms: int
+    blocked_by: list[int]
+    reason: str | None
+    complete_daemons: list[int]
+    daemons: list[int | None]
+    acting: list[int | None]
+    used_bytes: int
+    last_clean_epoch: int | None
+
+
+class PgPage(Page[Pg]):
+    placement_epoch: int
+    has_reports: bool
+
+
 class CopyChange(TypedDict):
     id: int
     count: int

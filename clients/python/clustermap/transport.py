@@ -18,7 +18,7 @@ from clustermap.trust import Trust
 DEFAULT_TIMEOUT_S = 15.0
 _MAX_RECORD_PAGE_SIZE = 10_000
 MAX_HISTORY_PAGE_SIZE = 1_000
-_HISTORY_PATHS = {"/v1/commands", "/v1/epochs", "/v1/faults"}
+_SMALL_PAGE_PATHS = {"/v1/commands", "/v1/epochs", "/v1/faults", "/v1/pgs"}
 _RESULT_PATH_PREFIX = "/v1/commands/"
 
 Parameters = Mapping[str, object]
@@ -156,7 +156,7 @@ class Transport:
 
     def read_list(self, path: str, parameters: Parameters | None = None, limit: int | None = None) -> Any:
         """Joins pages up to `limit` items. `epoch` and `hash` are the first page's; later pages may be newer."""
-        max_page_size = MAX_HISTORY_PAGE_SIZE if path in _HISTORY_PATHS else _MAX_RECORD_PAGE_SIZE
+        max_page_size = MAX_HISTORY_PAGE_SIZE if path in _SMALL_PAGE_PATHS else _MAX_RECORD_PAGE_SIZE
 
         def read_page(cursor: str | None, item_count: int) -> Any:
             page_size = max_page_size if limit is None else min(limit - item_count, max_page_size)

@@ -9,6 +9,7 @@ from typing import Any
 _TIME_LABELS = {
     "timestamp_ms": "time",
     "down_since_ms": "down_since",
+    "since_ms": "since",
     "expires_at_ms": "expires_at",
     "connected_at_ms": "connected_at",
 }

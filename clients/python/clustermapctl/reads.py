@@ -74,6 +74,16 @@ def get_metrics(invocation: Invocation) -> Any:
     return {"metrics": invocation.client.read_bytes(invocation.get_path()).decode()}
 
 
+def list_pgs(invocation: Invocation) -> Any:
+    options = invocation.options
+    options.state = ",".join(options.state) if options.state else None
+    return read_list(invocation)
+
+
+def get_pg(invocation: Invocation) -> Any:
+    return invocation.client.get_pg(invocation.options.pool, invocation.options.pg)
+
+
 def get_tree(invocation: Invocation) -> Any:
     topology: Any = invocation.client.get_topology()
     filters = invocation.get_fields()

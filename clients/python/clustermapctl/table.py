@@ -60,6 +60,21 @@ _OVERVIEW = [
         run=reads.get_usage, render=views.render_usage,
     ),
     _define_read(
+        "pg list", "List PGs with their reported state, and what blocks each", "/v1/pgs",
+        Argument("--pool", "only the PGs of this pool"),
+        Argument(
+            "--state", "only inactive, unreported, degraded, clean, unplaced or below_min_size ones; repeatable",
+            action="append",
+        ),
+        make_integer("--daemon", "only the PGs that this daemon holds, serves or blocks"), make_limit(),
+        run=reads.list_pgs,
+        render=views.make_table_renderer("pool pg state since_ms blocked_by complete_daemons reason"),
+    ),
+    _define_read(
+        "pg show", "Show a PG's reported state and daemons, and what blocks it", "/v1/pgs",
+        Argument("pool", "the name of the pool"), make_integer("pg", "the PG number"), run=reads.get_pg,
+    ),
+    _define_read(
         "safe-to-stop", "Exit with 0 only if every PG stays writable without the selected daemons", "/v1/safe-to-stop",
         Argument(
             "daemons", "ids, such as 7, 1,2 or 20-39", type=values.parse_ids, action=shared.ExtendAction, nargs="*",
@@ -400,6 +415,10 @@ _SERVICE = [
     ),
     _define_read(
         "metrics", "Print one member's Prometheus metrics; select it with --member", "/metrics",
+        run=reads.get_metrics, render=views.make_field_renderer("metrics"),
+    ),
+    _define_read(
+        "storage-metrics", "Print the Prometheus metrics of usage, PG states and expiry", "/v1/metrics",
         run=reads.get_metrics, render=views.make_field_renderer("metrics"),
     ),
     Operation(

@@ -209,8 +209,9 @@ def _render_change(change: Any) -> str:
     operation = change["operation"]
     if operation == "put" and "previous_item" in change:
         operation = "update" if previous_item else "create"
+    if not item:
+        return f"  {operation} {change['kind']} {change.get('name', change['key'])}"
     fields = []
-    item = item or {"key": change["key"]}
     removed_fields = {name: None for name in previous_item or {} if name not in item}
     for name, value in _omit_fields(item | removed_fields, "version").items():
         if previous_item and previous_item.get(name) != value:

@@ -6,6 +6,9 @@ const REQUEST_TIMEOUT_MS = 10000;
 const TOKEN_KEY = "clustermap-token";
 const EPOCH_COUNT = 5;
 const MAX_ROW_COUNT = 200;
+const MAX_PG_COUNT = 50;
+// Worst first, so that many degraded PGs hide no inactive one.
+const PG_STATE_FILTERS = ["inactive,below_min_size", "unreported", "degraded"];
 const MAX_COMMAND_CHARACTERS = 2000;
 
 // What was loaded for each open details element, by its key.
@@ -20,6 +23,7 @@ let newestListedEpoch = 0;
 let oldestRetainedEpoch = 1;
 let refreshTimer;
 let refreshCount = 0;
+let isFetchingPgs = false;
 
 const createHash = (hash) => createElement("code", "", hash?.slice(0, 12) ?? "unknown");
 const formatTime = (timestampMs) => timestampMs ? new Date(timestampMs).toLocaleString() : "";
@@ -69,6 +73,27 @@ async function fetchEpochCommands(epoch) {
   return commands;
 }
 
+async function fetchPgs() {
+  const pgsByName = new Map();
+  for (const filter of PG_STATE_FILTERS) {
+    const page = await fetchJson(`/v1/pgs?state=${filter}&limit=${MAX_PG_COUNT + 1}`);
+    if (page.error) return page;
+    for (const item of page.items) pgsByName.set(`${item.pool} ${item.pg}`, item);
+    if (!page.has_reports) return {items: page.items, emptyText: "No daemon sends status reports."};
+    if (pgsByName.size > MAX_PG_COUNT) break;
+  }
+  return {items: [...pgsByName.values()]};
+}
+
+// The newest fault of a rare cause may be older than the page.
+async function fetchFaults() {
+  const page = await fetchJson(`/v1/faults?limit=${getFaultLimit()}`);
+  const isMissing = (id) => !page.items.some((fault) => fault.id === id) && !isFaultKnown({id});
+  const missingIds = page.groups?.map((group) => group.latest_id).filter(isMissing) ?? [];
+  const answers = await Promise.all(missingIds.map((id) => fetchJson(`/v1/faults/${id}`)));
+  return {...page, olderItems: answers.flatMap((answer) => answer.item ?? [])};
+}
+
 function createRemainder(count) {
   return count > MAX_ROW_COUNT ? createLabel("muted", `The first ${MAX_ROW_COUNT} of ${count} are shown.`) : "";
 }
@@ -77,9 +102,9 @@ async function loadEpoch(number) {
   const [epoch, commands] = await Promise.all([fetchOrThrow(`/v1/epochs/${number}`), fetchEpochCommands(Number(number))]);
   const commandRows = commands.map((item) => [formatTime(item.timestamp_ms), item.principal, item.log_index]);
   const changeRows = epoch.changes.slice(0, MAX_ROW_COUNT).map(
-    (change) => [`${change.operation} ${change.kind}`, createCode(change.item ? JSON.stringify(change.item) : change.key)]);
+    (change) => [`${change.operation} ${change.kind}`, change.name, createCode(change.item ? JSON.stringify(change.item) : "")]);
   return createElement("div", "", createTable(["Time", "Principal", "Log index"], commandRows, "No retained command."),
-    createTable(["Change", "Record"], changeRows, "No changes."), createRemainder(epoch.change_count));
+    createTable(["Change", "Name", "Record"], changeRows, "No changes."), createRemainder(epoch.change_count));
 }
 
 async function loadRack(name) {
@@ -134,6 +159,28 @@ function renderSummary(status, upgrade, topology) {
 function createHealth(status) {
   const rows = status.health.map((item) => [createLabel(getSeverityClass(item.severity), item.code), item.message, item.remedy]);
   return [createTable(["Warning", "Cause", "Remedy"], rows, "No warnings.")];
+}
+
+function createPgs({items, emptyText = "None."}) {
+  const rows = items.slice(0, MAX_PG_COUNT).map((item) => [
+    `${item.pool} ${item.pg}`,
+    createLabel(item.state === "inactive" || item.below_min_size ? "bad" : "warning",
+      `${item.state}${item.below_min_size ? ", below min_size" : ""}`),
+    formatTime(item.since_ms), item.blocked_by.join(", "), item.reason ?? "", item.complete_daemons.join(", "),
+  ]);
+  return [
+    createTable(["PG", "State", "Since", "Blocked by", "Cause", "Complete copies"], rows, emptyText),
+    items.length > MAX_PG_COUNT ? createLabel("muted", `The first ${MAX_PG_COUNT} are shown; run clustermapctl pg list.`) : "",
+  ];
+}
+
+// The leader answers it, so it is apart from the rest of the page, which must not wait for an election.
+async function refreshPgs() {
+  if (isFetchingPgs) return;
+  isFetchingPgs = true;
+  const response = await fetchPgs().catch((error) => ({error}));
+  isFetchingPgs = false;
+  renderSection("#pgs", response, createPgs, Boolean(response.error));
 }
 
 function createPropagation(propagation) {
@@ -195,19 +242,19 @@ function describeFaultedCommand(fault) {
 }
 
 const getFaultLimit = () => faultsByCause.size === 0 ? MAX_ROW_COUNT : 50;
+const isFaultKnown = (fault) => [...faultsByCause.values()].some(({ids}) => ids.has(fault.id));
 
 // A page has up to the limit of the faults before commit, and as many of those after it.
 function hasFaultGap(faults) {
-  const isKnown = (fault) => [...faultsByCause.values()].some(({ids}) => ids.has(fault.id));
   const refused = faults.items.filter((fault) => fault.status === "refused");
   const rejected = faults.items.filter((fault) => fault.status !== "refused");
-  return (refused.length >= getFaultLimit() && !isKnown(refused.at(-1))) ||
-    (Boolean(faults.next_cursor) && !isKnown(rejected.at(-1)));
+  return (refused.length >= getFaultLimit() && !isFaultKnown(refused.at(-1))) ||
+    (Boolean(faults.next_cursor) && !isFaultKnown(rejected.at(-1)));
 }
 
 function createFaults(faults) {
   hasSkippedFaults ||= hasFaultGap(faults);
-  for (const fault of faults.items) {
+  for (const fault of [...faults.items, ...faults.olderItems]) {
     const cause = JSON.stringify([fault.stage, fault.fault, fault.function, fault.principal]);
     const {latest, ids} = faultsByCause.get(cause) ?? {latest: fault, ids: new Set()};
     faultsByCause.set(cause, {latest: fault.timestamp_ms > latest.timestamp_ms ? fault : latest, ids: ids.add(fault.id)});
@@ -247,6 +294,7 @@ function renderPage([status, upgrade, topology, propagation, epochs, faults]) {
   if (status.error) throw new Error(status.error.message);
   renderSummary(status, upgrade, topology);
   renderSection("#health", status, createHealth, true);
+  refreshPgs();
   renderSection("#members", status, createMembers, !status.quorum);
   renderSection("#epochs", epochs, createEpochs);
   getElement("#pause").textContent = selectedEpoch === null ? "Pause" : "Resume";
@@ -277,7 +325,7 @@ async function refreshPage() {
     const openKeys = [...document.querySelectorAll("#racks > [open]")].map((details) => details.dataset.key);
     const responses = await Promise.all([
       ...["/v1/status", "/v1/upgrade", "/v1/topology", "/v1/propagation"].map(fetchJson), fetchEpochs(),
-      fetchJson(`/v1/faults?limit=${getFaultLimit()}`), ...openKeys.map(loadDetails),
+      fetchFaults(), ...openKeys.map(loadDetails),
     ]);
     if (count === refreshCount) renderPage(responses);
   } catch (error) {

@@ -17,12 +17,21 @@ class FaultTracker {
   void record_fault(const pb::Invocation& invocation, const pb::CommandError& error);
   void handle_shared_report(std::string_view payload);
   const FaultList& get_list() const { return list_; }
+  // The newest fault of each cause, before or after commit. One after commit has no body, and appears within about 1 s.
+  FaultList::Reports list_latest_by_cause() const;
 
  private:
+  void read_committed_faults();
+  void add_committed_fault(const pb::CommandResult& result);
+
   ReplicaClient& replica_;
   FaultList list_;
   net::Timer rate_timer_;
   size_t shared_bytes_ = 0;  // In the current second.
+  std::map<std::string, std::shared_ptr<const pb::FaultReport>> committed_by_cause_;
+  CommandIndex next_committed_index_ = 1;
+  double read_fault_count_ = 0;  // The replica's count before the last complete read.
+  bool is_reading_ = false;
 };
 
 }  // namespace clustermap::gateway

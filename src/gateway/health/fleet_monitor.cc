@@ -108,6 +108,7 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
   }
   const FailurePolls previous_failures = std::exchange(relay_failures_, {});
   relay_warnings_.clear();
+  certificate_day_counts_.clear();
   relay_flaps_.start_poll();
   visit_names(records, map::kRelayPrefix, [&](std::string_view name, uint64_t hash) {
     const auto entry = relays.find(hash);
@@ -117,6 +118,7 @@ void FleetMonitor::check_relays(const RecordReader& records, Answers answers) {
         relay_warnings_.push_back(make_warning("relay_outdated", fmt::format("relay {} runs an earlier release", name),
                                                "upgrade or stop it"));
       }
+      certificate_day_counts_.emplace(name, entry->second.certificate_day_count());
       check_expiry(entry->second.certificate_day_count(), fmt::format("the certificate of relay {}", name),
                    "run `clustermapd certificate issue` and replace its identity file; no restart is needed",
                    relay_warnings_);

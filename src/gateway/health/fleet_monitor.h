@@ -46,6 +46,8 @@ class FleetMonitor {
   // Whether a relay of the map was absent or stale in the latest poll.
   bool has_relay_failure() const { return !relay_failures_.empty(); }
   const std::vector<Warning>& get_relay_warnings() const { return relay_warnings_; }
+  // By the name of each connected relay: see net::count_remaining_days().
+  const std::map<std::string, int>& get_certificate_day_counts() const { return certificate_day_counts_; }
   const std::optional<Warning>& get_agent_warning() const { return agent_warning_; }
   const std::optional<Warning>& get_attachment_warning() const { return attachment_warning_; }
 
@@ -68,6 +70,7 @@ class FleetMonitor {
   FlapDetector member_flaps_;
   FlapDetector agent_flaps_;
   std::vector<Warning> relay_warnings_;
+  std::map<std::string, int> certificate_day_counts_;
   std::optional<Warning> agent_warning_;
   uint64_t unattached_poll_count_ = 0;  // Consecutive ones.
   std::optional<Warning> attachment_warning_;

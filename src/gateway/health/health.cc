@@ -1,15 +1,12 @@
 #include "gateway/health/health.h"
 
 #include <fmt/format.h>
-#include <openssl/ssl.h>
 
-#include "base/generation.h"
+#include "gateway/health/expiry.h"
 #include "gateway/health/memory_check.h"
 #include "gateway/responses.h"
-#include "map/backup_time.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
-#include "net/certificate_expiry.h"
 #include "protocol/map_budget.h"
 #include "protocol/quarantine.h"
 
@@ -18,8 +15,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kRefreshTimeout{250};
 constexpr std::chrono::minutes kRecentFaultAge{10};
-// Two periods of clustermap-backup.timer.
-constexpr std::chrono::hours kMaxBackupAge{48};
 constexpr std::chrono::seconds kRoleWarningLifetime{5};
 // A gateway reports its warnings and limits every second.
 constexpr std::chrono::seconds kMaxGatewayMessageAge{3};
@@ -87,17 +82,6 @@ void check_memory_limits(const RecordSet& records, std::vector<Warning>& warning
                    "raise the limit and restart the member, or lower the budget with `clustermapctl budget set`"));
 }
 
-// Until the first backup, the age is that of the generation, whose number is the time of its creation.
-void check_backup_age(const RecordSet& records, int64_t now_ms, std::vector<Warning>& warnings) {
-  const int64_t backup_ms = map::read_backup_time_ms(records);
-  const int64_t start_ms = backup_ms != 0 ? backup_ms : static_cast<int64_t>(read_generation(records).number);
-  const auto age = std::chrono::floor<std::chrono::hours>(std::chrono::milliseconds(now_ms - start_ms));
-  if (start_ms == 0 || age < kMaxBackupAge) return;
-  warnings.push_back(
-      make_warning("backup_overdue", fmt::format("no backup was recorded for {} hours", age.count()),
-                   "run `clustermapctl backup save FILE`, and enable or repair clustermap-backup.timer"));
-}
-
 void check_member_sites(const RecordSet& records, std::vector<Warning>& warnings) {
   size_t member_count = 0;
   std::map<std::string_view, size_t> counts_by_site;
@@ -115,18 +99,6 @@ void check_member_sites(const RecordSet& records, std::vector<Warning>& warnings
                     member_count),
         "spread the members over three sites, such as 2+2+1; with only one site, run `clustermapctl member update ID "
         "--no-site`"));
-  }
-}
-
-void check_certificates(SSL_CTX* context, std::vector<Warning>& warnings) {
-  check_expiry(net::count_remaining_days(SSL_CTX_get0_certificate(context)), "this member's certificate",
-               "run `clustermapd certificate issue` and replace the identity file; no restart is needed", warnings);
-  const STACK_OF(X509_OBJECT)* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
-  for (int index = 0; index < sk_X509_OBJECT_num(authorities); ++index) {
-    const X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, index));
-    if (authority != nullptr)
-      check_expiry(net::count_remaining_days(authority), "a CA certificate", "rotate the CA, as its runbook describes",
-                   warnings);
   }
 }
 
@@ -310,6 +282,7 @@ std::vector<Warning> HealthMonitor::get_warnings(const std::vector<Warning>& mod
   relays_.append_warnings(warnings);
   append_silent_roles(warnings);
   check_backup_age(replica_.get_state().records, replica_.get_cluster_time_ms(), warnings);
+  check_token_expiries(replica_.get_state().records, replica_.get_cluster_time_ms(), warnings);
   check_member_sites(replica_.get_state().records, warnings);
   warnings.insert(warnings.end(), module_warnings.begin(), module_warnings.end());
   if (net::Clock::now() - controller_warnings_time_ < kRoleWarningLifetime) {

@@ -6,9 +6,13 @@ namespace clustermap::gateway {
 
 std::string_view get_metric_description(std::string_view name) {
   static const std::map<std::string_view, std::string_view> descriptions{
+      {"backup_age_seconds", "Time since the newest recorded backup, or else since the cluster's creation or restore."},
+      {"certificate_expiry_timestamp_seconds",
+       "Unix time at which a certificate expires; for a relay up to a day less."},
       {"current_subscribers", "Subscribers of the whole cluster that are fresh and lag by at most 250 ms."},
       {"subscribers", "Subscribers of the whole cluster, including those that the map expects in vain."},
       {"unavailable_subscribers", "Up daemons, agents and relays of the map that are not connected, silent or stale."},
+      {"daemon_used_ratio", "Used bytes of a reporting daemon, divided by its capacity."},
       {"daemons", "Storage daemons by rack and state."},
       {"epoch", "The latest epoch of this member."},
       {"gateway_queued_requests", "Requests that wait for a worker."},
@@ -17,7 +21,14 @@ std::string_view get_metric_description(std::string_view name) {
       {"http_connections", "Open HTTPS connections."},
       {"is_leader", "1 if this member is the leader, otherwise 0."},
       {"last_backup_timestamp_seconds", "Unix time of the newest recorded backup, or 0."},
+      {"pgs", "PGs by pool and reported state."},
+      {"pgs_below_min_size", "PGs that have fewer than min_size up daemons, whatever their reported state."},
+      {"pool_available_bytes", "Data that a pool can gain until it reaches its quota or one of its daemons is full."},
+      {"pool_quota_bytes", "The quota of a pool that has one."},
+      {"pool_used_bytes", "Data in the reported PGs of a pool, without replicas and parity."},
       {"quorum", "1 if this member is current and in contact with a majority, otherwise 0."},
+      {"raw_capacity_bytes", "Capacity of all reporting daemons."},
+      {"raw_used_bytes", "Used bytes of all reporting daemons."},
       {"relay_admissions_total", "Subscribers admitted."},
       {"relay_agents", "Agents that are being fed."},
       {"relay_attached_subscribers", "Daemons and clients that are attached to agents."},
@@ -56,6 +67,8 @@ std::string_view get_metric_description(std::string_view name) {
       {"store_retained_epochs", "Epochs whose deltas the store retains."},
       {"store_size_bytes", "Size of the store on disk."},
       {"store_unwritten_bytes", "Bytes that wait to be written to the store."},
+      {"token_expiry_timestamp_seconds", "Unix time at which an API token expires, if it has an expiry."},
+      {"usage_known", "1 if the leader has supplied the metrics of pools, PGs and daemons, otherwise 0."},
   };
   const auto entry = descriptions.find(name);
   return entry == descriptions.end() ? "" : entry->second;

@@ -59,17 +59,24 @@ void Metrics::record_fault(const pb::Fault& fault) {
 }
 
 std::string Metrics::serialize_with(const std::vector<Sample>& samples, const feed::DelayHistogram& propagation) const {
-  std::map<std::string, prometheus::MetricFamily> sampled_families;
-  for (const Sample& sample : samples) {
-    prometheus::MetricFamily& family = sampled_families[sample.name];
-    family.name = "clustermap_" + sample.name;
-    family.help = get_metric_description(sample.name);
-    family.type = sample.name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
-    family.metric.push_back({.label = sample.labels, .counter = {sample.value}, .gauge = {sample.value}});
-  }
   std::vector<prometheus::MetricFamily> families = registry_.Collect();
   families.push_back(make_propagation_family(propagation));
-  for (auto& [name, family] : sampled_families) families.push_back(std::move(family));
+  return prometheus::TextSerializer().Serialize(families) + serialize_samples(samples);
+}
+
+std::string Metrics::serialize_samples(const std::vector<Sample>& samples) {
+  std::map<std::string_view, std::vector<prometheus::ClientMetric>> metrics_by_name;
+  for (const Sample& sample : samples) {
+    metrics_by_name[sample.name].push_back(
+        {.label = sample.labels, .counter = {sample.value}, .gauge = {sample.value}});
+  }
+  std::vector<prometheus::MetricFamily> families;
+  families.reserve(metrics_by_name.size());
+  for (auto& [name, metrics] : metrics_by_name) {
+    families.push_back({"clustermap_" + std::string(name), std::string(get_metric_description(name)),
+                        name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge,
+                        std::move(metrics)});
+  }
   return prometheus::TextSerializer().Serialize(families);
 }
 

@@ -21,7 +21,12 @@ class Metrics {
     std::vector<prometheus::ClientMetric::Label> labels{};
   };
 
+  static constexpr const char* kContentType = "text/plain; version=0.0.4; charset=utf-8";
+
   Metrics();
+
+  // Returns the Prometheus text format. Any thread may call it.
+  static std::string serialize_samples(const std::vector<Sample>& samples);
 
   void record_response(const Exchange& exchange, int status, net::Clock::duration duration);
   void record_fault(const pb::Fault& fault);

@@ -14,6 +14,8 @@ constexpr ptrdiff_t kMaxReaderQueryCount = 64;
 constexpr ptrdiff_t kMaxCommandQueryCount = 256;
 constexpr ptrdiff_t kMaxCapacityQueryCount = 1024;
 constexpr auto kTimeout = 10s;
+// Prometheus abandons a scrape after 10 s by default, and the metrics that need no controller must still arrive.
+constexpr auto kMetricsTimeout = 7s;
 constexpr Backoff kRepeatBackoff{250ms, 1s};
 
 ptrdiff_t get_query_limit(const pb::ControllerQuery& query) {
@@ -40,7 +42,7 @@ void ControllerQueries::start_query(pb::ControllerQuery query, AnswerHandler on_
   Query& entry = queries_.try_emplace(id, loop_).first->second;
   *entry.message.mutable_query() = std::move(query);
   entry.on_answer = std::move(on_answer);
-  entry.deadline = net::Clock::now() + kTimeout;
+  entry.deadline = net::Clock::now() + (entry.message.query().estimates_available_bytes() ? kMetricsTimeout : kTimeout);
   repeat_query(id, kRepeatBackoff.initial);
 }
 
@@ -54,7 +56,7 @@ void ControllerQueries::repeat_query(uint64_t id, net::Clock::duration interval)
   if (net::Clock::now() >= query.deadline) {
     return finish_query(
         id, Error{ErrorCode::kUnavailable,
-                  "the leader's controller, which has the daemons' status reports, did not answer within 10 s"});
+                  "the leader's controller, which has the daemons' status reports, did not answer in time"});
   }
   replica_.send_routed_message(pb::RoutedMessage::LEADER, pb::ROLE_CONTROLLER, query.message);
   query.timer.start_once(interval, [this, id, interval] { repeat_query(id, kRepeatBackoff.get_next_delay(interval)); });

@@ -41,6 +41,7 @@ class RelayQueries {
   // Summed over the processes that `member_id` feeds. A counter includes those that it has fed, and never falls.
   std::map<std::string, double> get_metrics(MemberId member_id) const;
   const PropagationMonitor& get_propagation() const { return propagation_; }
+  const FleetMonitor& get_fleet() const { return fleet_; }
   // Those about relays, agents and diverged subscribers.
   void append_warnings(std::vector<Warning>& warnings) const;
 

@@ -34,21 +34,27 @@ Json describe_fault(const std::string& id, const pb::CommandResult& result, cons
   return item;
 }
 
+Json make_empty_group(const Json& item) {
+  Json group;
+  for (const char* name : {"stage", "fault", "module_hash", "function", "detail"}) group[name] = item[name];
+  group.update({{"count", 0},
+                {"latest_id", item["id"]},
+                {"latest_timestamp_ms", item["timestamp_ms"]},
+                {"principals", Json::array()}});
+  return group;
+}
+
 // `items` is ordered newest first, and so is the result. A group has the `detail` of its newest item.
-Json::array_t group_by_cause(const Json::array_t& items) {
+// Each of `other_items` counts only if `items` lack its cause, so that a frequent cause hides no rare one.
+Json::array_t group_by_cause(const Json::array_t& items, const Json::array_t& other_items) {
   Json::array_t groups;
   std::map<std::array<std::string, 4>, size_t> group_indexes;
-  for (const Json& item : items) {
+  for (size_t index = 0; index < items.size() + other_items.size(); ++index) {
+    const Json& item = index < items.size() ? items[index] : other_items[index - items.size()];
     const std::array<std::string, 4> cause{item["stage"], item["fault"], item["module_hash"], item["function"]};
     const auto [entry, is_new] = group_indexes.emplace(cause, groups.size());
-    if (is_new) {
-      Json& group = groups.emplace_back();
-      for (const char* name : {"stage", "fault", "module_hash", "function", "detail"}) group[name] = item[name];
-      group.update({{"count", 0},
-                    {"latest_id", item["id"]},
-                    {"latest_timestamp_ms", item["timestamp_ms"]},
-                    {"principals", Json::array()}});
-    }
+    if (is_new) groups.push_back(make_empty_group(item));
+    if (!is_new && index >= items.size()) continue;
     Json& group = groups[entry->second];
     group["count"] = group["count"].get<size_t>() + 1;
     auto& principals = group["principals"].get_ref<Json::array_t&>();
@@ -88,7 +94,8 @@ void handle_list_faults(const FaultServices& services, const ExchangePtr& exchan
   reports.resize(cursor ? 0 : std::min<size_t>(reports.size(), limit));
   services.history.serve_read(
       exchange, make_faults_request(cursor.value_or(0), limit),
-      [reports, caller = exchange->caller,
+      [reports, latest_reports = cursor ? FaultList::Reports() : services.faults.list_latest_by_cause(),
+       caller = exchange->caller,
        state_fields = describe_state(services.replica.get_state(), exchange->is_stale)](const pb::ReplicaEvent& reply) {
         Json::array_t items;
         for (const pb::CommandResult& result : reply.results().results()) {
@@ -97,7 +104,10 @@ void handle_list_faults(const FaultServices& services, const ExchangePtr& exchan
         for (const auto& report : reports) items.push_back(describe_fault(report->id(), report->result(), caller));
         std::ranges::sort(items, std::greater(),
                           [](const Json& item) { return std::tie(item["timestamp_ms"], item["log_index"]); });
-        Json::array_t groups = group_by_cause(items);
+        Json::array_t latest_items;
+        for (const auto& report : latest_reports)
+          latest_items.push_back(describe_fault(report->id(), report->result(), caller));
+        Json::array_t groups = group_by_cause(items, latest_items);
         Json page = make_page(state_fields, std::move(items), reply.results().next_command_index());
         page["groups"] = std::move(groups);
         return make_json_response(page);

@@ -23,6 +23,8 @@ std::vector<Route> make_routes(Components& parts) {
   const FaultServices faults{parts.config, parts.replica, parts.history, parts.faults};
   const BarrierServices barriers{parts.replica, parts.barriers};
   const UsageServices usage{parts.replica, parts.controller, parts.background};
+  const StorageServices storage{parts.config, parts.replica, parts.controller,
+                                parts.relays, parts.tls,     parts.storage_thread};
   const PlanServices plans{parts.replica, parts.planner};
   const InstanceServices instances{parts.replica, parts.instances};
   const BackupServices backups{parts.config, parts.replica, parts.backup_thread};
@@ -56,6 +58,11 @@ std::vector<Route> make_routes(Components& parts) {
        bind_front(handle_safe_to_stop, usage),
        {"daemons", "host", "rack", "site", "erase"}},
       {"GET /v1/usage", kPlacement, bind_front(handle_get_usage, usage)},
+      {"GET /v1/pgs",
+       kPlacement,
+       bind_front(handle_list_pgs, storage),
+       {"pool", "pg", "state", "daemon", "limit", "cursor"}},
+      {"GET /v1/metrics", kToken, bind_front(handle_get_storage_metrics, storage)},
       {"GET /v1/balance", kPlacement, bind_front(handle_plan_balance, plans), {"step_percent"}},
       {"GET /v1/reweight", kPlacement, bind_front(handle_plan_reweight, plans), {"daemons", "weight", "step_percent"}},
       {"GET /v1/barrier",

@@ -67,6 +67,12 @@ void collect_propagation(const SubscriberServices& services, bool is_stale, std:
 // usage.cc
 RouteHandler<const UsageServices> handle_safe_to_stop, handle_get_usage;
 
+// pgs.cc
+RouteHandler<const StorageServices> handle_list_pgs;
+
+// storage_metrics.cc
+RouteHandler<const StorageServices> handle_get_storage_metrics;
+
 // balance.cc
 RouteHandler<const PlanServices> handle_plan_balance, handle_plan_reweight;
 

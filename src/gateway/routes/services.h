@@ -83,6 +83,15 @@ struct UsageServices {
   net::BackgroundThread& background;
 };
 
+struct StorageServices {
+  const NodeConfig& config;
+  const ReplicaClient& replica;
+  ControllerQueries& controller;
+  const RelayQueries& relays;
+  net::TlsContext& tls;
+  net::BackgroundThread& storage_thread;
+};
+
 struct PlanServices {
   const ReplicaClient& replica;
   Planner& planner;

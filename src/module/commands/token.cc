@@ -49,6 +49,7 @@ int64_t compute_expiry_ms(const Transaction& transaction, const JsonValue& field
 
 Status set_restrictions(const Transaction& transaction, const JsonValue& fields, fb::TokenT& token) {
   token.expires_at_ms = compute_expiry_ms(transaction, fields, "ttl_seconds", 0);
+  token.ttl_seconds = fields.get_number("ttl_seconds");
   token.has_client_prefix = fields.has_member("client_prefix");
   token.client_prefix = fields.get_text("client_prefix");
   token.has_scoped_reads = fields.get_number("scoped_reads") != 0;
@@ -153,6 +154,7 @@ Status rotate_token(Transaction& transaction, const Command& command) {
   fb::TokenT previous = principal.get_current_token();
   fb::TokenT token = previous;
   token.expires_at_ms = compute_expiry_ms(transaction, command.fields, "ttl_seconds", previous.expires_at_ms);
+  if (const uint32_t ttl_seconds = command.fields.get_number("ttl_seconds")) token.ttl_seconds = ttl_seconds;
   if (token.expires_at_ms != 0) RETURN_IF_ERROR(principal.check_other_admin());
   if (map::has_expired(token.expires_at_ms, transaction.get_header().timestamp_ms)) {
     return make_error(kFailedPrecondition, "ttl_seconds", "token ", token.name,

@@ -14,6 +14,7 @@ from selenium.webdriver.common.keys import Keys
 from harness import wait_until
 from harness.agents import Host
 from harness.load import BackgroundLoad
+from harness.reporting_fleet import ReportingFleet
 from harness.restores import restore_cluster, save_backup
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon
 from harness.tokens import create_token
@@ -252,3 +253,25 @@ def test_paused_list_starts_at_the_first_epoch_of_a_restore(create_cluster, brow
     browser.find_element(By.ID, "pause").click()
     wait_for_text(browser, "pause", "Resume")
     assert browser.find_elements(By.CSS_SELECTOR, f'[data-key="epoch:{epoch}"]')
+
+
+def test_page_shows_what_blocks_a_pg_a_deleted_record_and_a_rare_fault(create_cluster, browser):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    command = {"type": "blocklist.add", "address": "192.0.2.1"}
+    for kind in ["abort", *["throw"] * 260]:
+        cluster.members[0].send_command(command | {"inject": {"kind": kind, "stage": "validate"}})
+    with contextlib.closing(ReportingFleet(cluster)) as fleet:
+        open_page(browser, cluster)
+        wait_for_text(browser, "faults", '"abort"')
+        wait_for_text(browser, "pgs", "No daemon sends status reports.")
+        fleet.start_reports()
+        wait_for_text(browser, "pgs", "None.")
+        cluster.apply_command({"type": "daemon.mark_down", "id": 9, "force": True})
+        fleet.pgs = [{"pool_id": 1, "state": "INACTIVE", "blocker_ids": [9]}]
+        wait_for_text(browser, "pgs", "a 0 inactive")
+        wait_for_text(browser, "pgs", "daemon 9 is down")
+
+        epoch = cluster.apply_command({"type": "override.remove", "pool": "a", "pg": 0, "force": True})["epoch"]
+        browser.find_element(By.ID, "epoch-number").send_keys(f"{epoch}\n")
+        press_enter(browser, f"epoch:{epoch}")
+        wait_for_text(browser, "epochs", "delete override a 0")

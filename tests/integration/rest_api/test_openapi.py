@@ -6,7 +6,7 @@ import re
 import pytest
 from jsonschema import Draft202012Validator
 
-from harness import REPOSITORY_DIRECTORY, wait_until
+from harness import REPOSITORY_DIRECTORY
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, grant_client, send_hello
 from harness.tokens import create_token
 from harness.witnesses import wait_for_witnesses
@@ -189,10 +189,3 @@ def test_only_an_admin_sees_a_secret_field_in_the_audit_trail(member, document):
     assert secrets and all(secret in member.get(target).body for secret in secrets)
     response = member.get(target, token=reader_token)
     assert response.status == 200 and not any(secret in response.body for secret in secrets)
-
-
-def test_every_documented_metric_exists(member):
-    text = "".join((REPOSITORY_DIRECTORY / "docs" / name).read_text() for name in ("monitoring.md", "alerts.yml"))
-    wait_until(lambda: b"clustermap_relay_subscribers" in member.get("/metrics").body, "the relay metrics")
-    exposed_names = set(re.findall(r"clustermap_\w+", member.get("/metrics").body.decode()))
-    assert set(re.findall(r"clustermap_\w+", text)) - exposed_names == set()

@@ -25,6 +25,16 @@ TEST(FaultListTest, OnePrincipalCannotEvictTheFaultOfAnother) {
   EXPECT_EQ(list.get_reports().back()->id(), "1000");
 }
 
+TEST(FaultListTest, FrequentCauseEvictsNoRareOneOfTheSamePrincipal) {
+  FaultList list;
+  pb::FaultReport rare_report = make_report("script", 0, 10);
+  rare_report.mutable_result()->mutable_error()->mutable_fault()->set_function("rare_function");
+  list.add_report(rare_report);
+  for (int number = 1; number <= 1000; ++number) list.add_report(make_report("script", number, 10));
+  EXPECT_EQ(list.get_reports()[0]->id(), "0");
+  EXPECT_EQ(list.get_reports()[1]->id(), std::to_string(1002 - FaultList::kMaxReportCount));
+}
+
 TEST(FaultListTest, BoundsBytes) {
   FaultList list;
   for (int number = 0; number < 40; ++number) list.add_report(make_report(std::to_string(number), number, 1 << 20));
