@@ -62,6 +62,15 @@ bool PoolPlacements::uses_daemon(uint32_t pg, DaemonId id) const {
   return set != acting_sets_.end() && std::ranges::count(set->second, std::optional(id)) > 0;
 }
 
+void PoolPlacements::update_up_states(uint32_t pg, const absl::flat_hash_map<DaemonId, bool>& up_states) {
+  for (size_t index = 0; index < size_; ++index) {
+    const auto entry = up_states.find(daemon_ids_[size_t{pg} * size_ + index]);
+    if (entry == up_states.end()) continue;
+    up_masks_[pg] = (up_masks_[pg] & ~(uint64_t{1} << index)) | uint64_t{entry->second} << index;
+  }
+  is_updated[pg] = true;
+}
+
 void PoolPlacements::set_placement(map::Placement placement) {
   const uint32_t pg = placement.pg;
   placement.daemons.resize(size_);
@@ -77,6 +86,8 @@ void PoolPlacements::set_placement(map::Placement placement) {
 
 struct PlacementTable::Changes {
   DaemonFilter daemons;
+  DaemonFilter moved_daemons{};                     // Of `moved_ids`.
+  absl::flat_hash_map<DaemonId, bool> up_states{};  // Of the other changed daemons.
   std::vector<std::string_view> daemon_keys{};
   std::vector<DaemonId> moved_ids{};  // Ascending. Without any, only the PGs of `daemons` are affected.
   std::map<std::string, map::Topology, std::less<>> previous_topologies{};  // With `moved_ids`.
@@ -86,10 +97,15 @@ PlacementTable::Changes PlacementTable::find_changes(const RecordSet& records) c
   Changes changes;
   changes.daemon_keys = list_changed_keys(records_, records, map::kDaemonPrefix);
   for (const std::string_view key : changes.daemon_keys) {
-    changes.daemons.add_daemon(map::parse_key_number(key));
-    if (!map::has_same_position(map::find_decoded<fb::Daemon>(records_, key),
-                                map::find_decoded<fb::Daemon>(records, key)))
-      changes.moved_ids.emplace_back(map::parse_key_number(key));
+    const DaemonId id(map::parse_key_number(key));
+    const auto* daemon = map::find_decoded<fb::Daemon>(records, key);
+    changes.daemons.add_daemon(id);
+    if (map::has_same_position(map::find_decoded<fb::Daemon>(records_, key), daemon)) {
+      changes.up_states[id] = daemon->up();
+    } else {
+      changes.moved_ids.push_back(id);
+      changes.moved_daemons.add_daemon(id);
+    }
   }
   return changes;
 }
@@ -150,8 +166,10 @@ void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool,
     // A PG that is placed like its parent also has its parent's override.
     const bool follows_parent = pg >= placement_pg_count && placements.is_updated[map::compute_ancestor_pg(pg, pg)];
     if (!placements.is_updated[pg] && !follows_parent &&
-        (changes.daemons.is_empty() || !placements.may_use_daemon(pg, changes.daemons)) &&
+        (changes.moved_ids.empty() || !placements.may_use_daemon(pg, changes.moved_daemons)) &&
         !(filter && may_move_pg(pg))) {
+      if (!changes.up_states.empty() && placements.may_use_daemon(pg, changes.daemons))
+        placements.update_up_states(pg, changes.up_states);
       continue;
     }
     auto placement = map::locate_pg(records, topology, pool, pg);

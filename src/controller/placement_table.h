@@ -44,9 +44,11 @@ class PoolPlacements {
   bool uses_daemon(uint32_t pg, DaemonId id) const;
   // The daemons of all PGs, with map::kNoDaemon for each copy that has none.
   std::span<const DaemonId> get_daemon_ids() const { return daemon_ids_; }
+  // For a PG whose daemons and acting set are unchanged. `up_states` may omit any daemon.
+  void update_up_states(uint32_t pg, const absl::flat_hash_map<DaemonId, bool>& up_states);
   void set_placement(map::Placement placement);
 
-  // By PG: the last update of the table has placed it again, because it or one of its daemons may have changed.
+  // By PG: it or one of its daemons may have changed in the last update of the table.
   std::vector<bool> is_updated;
   std::vector<float> cutoffs;  // By PG. See controller/score_cutoff.h.
 

@@ -122,7 +122,7 @@ TEST(AnalysisTest, PlacesOnlyThePgsThatAChangeCanAffect) {
   EXPECT_EQ(count_placements(), kPgCount);
   EXPECT_EQ(count_placements(), 0);
   map.apply_valid_command(make_daemon_command("mark_down", 7));
-  EXPECT_LT(count_placements(), kPgCount / 500);
+  EXPECT_LT(count_placements(), 20);  // Only the PGs whose overrides name it.
   map.apply_valid_command(make_daemon_command("mark_out", 7));
   EXPECT_LT(count_placements(), kPgCount / 20);
   map.apply_valid_command({{"type", "override.remove"}, {"pool", "pool-0"}, {"pg", 0}});
