@@ -207,6 +207,8 @@ class Client {
   // Returns at once. Call it when a PG changes its state, and at least every 5 s: a report may be lost, and counts for
   // 15 s. Throws `invalid_argument`.
   void report_status(const StatusReport& report);
+  // The same. `clustermapctl pg list` shows the first 16 `blockers` of each inactive PG of `report`.
+  void report_status(const StatusReport& report, const std::vector<PgBlocker>& blockers);
 
   // These three return at once. The library repeats a request while this process is up, until the map shows its effect.
 

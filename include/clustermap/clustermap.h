@@ -490,6 +490,19 @@ typedef struct clustermap_pg_status {
 clustermap_error clustermap_report_status(clustermap_client* client, uint64_t epoch, uint64_t used_bytes,
                                           uint64_t capacity_bytes, const clustermap_pg_status* pgs, size_t pg_count);
 
+/* A daemon that the peering of an inactive PG waits for. */
+typedef struct clustermap_pg_blocker {
+  uint32_t pool_id;
+  uint32_t pg;
+  uint32_t daemon_id;
+} clustermap_pg_blocker;
+
+/* The same. `clustermapctl pg list` shows the first 16 `blockers` of each inactive PG of `pgs`. */
+clustermap_error clustermap_report_status_with_blockers(clustermap_client* client, uint64_t epoch, uint64_t used_bytes,
+                                                        uint64_t capacity_bytes, const clustermap_pg_status* pgs,
+                                                        size_t pg_count, const clustermap_pg_blocker* blockers,
+                                                        size_t blocker_count);
+
 /* NOLINTEND(modernize-use-using,readability-identifier-naming) */
 
 #ifdef __cplusplus

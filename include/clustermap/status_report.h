@@ -24,6 +24,13 @@ struct PgStatus {
   Epoch last_clean_epoch = 0;
 };
 
+// A daemon that the peering of an inactive PG waits for.
+struct PgBlocker {
+  PoolId pool_id = 0;
+  uint32_t pg = 0;
+  DaemonId daemon_id = 0;
+};
+
 struct StatusReport {
   static constexpr size_t kMaxPgCount = 16'384;
 

@@ -297,9 +297,11 @@ void Client::withdraw_failure_report(DaemonId target_id) {
   implementation_->change_notices([target_id](auto& notices, const auto&) { notices.withdraw_report(target_id); });
 }
 
-void Client::report_status(const StatusReport& report) {
+void Client::report_status(const StatusReport& report) { report_status(report, {}); }
+
+void Client::report_status(const StatusReport& report, const std::vector<PgBlocker>& blockers) {
   implementation_->subscription.require_daemon();
-  implementation_->runner.post_task([notices = client::encode_status_report(report, get_map().get_epoch())](
+  implementation_->runner.post_task([notices = client::encode_status_report(report, get_map().get_epoch(), blockers)](
                                         client::Subscription& core) { core.report_status(notices); });
 }
 

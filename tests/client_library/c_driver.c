@@ -200,6 +200,8 @@ int main(int argc, char** argv) {
   const uint32_t complete_ids[] = {0};
   const clustermap_pg_status pg_status = {1, 0, CLUSTERMAP_PG_CLEAN, complete_ids, 1, 100, 1};
   EXPECT(clustermap_report_status(client, 1, 100, 1000, &pg_status, 1) == CLUSTERMAP_OK);
+  const clustermap_pg_blocker blocker = {1, 0, 7};
+  EXPECT(clustermap_report_status_with_blockers(client, 1, 100, 1000, &pg_status, 1, &blocker, 1) == CLUSTERMAP_OK);
   EXPECT(clustermap_report_status(client, UINT64_MAX, 100, 1000, NULL, 0) == CLUSTERMAP_INVALID_ARGUMENT);
 
   clustermap_map map;

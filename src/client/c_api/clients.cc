@@ -339,6 +339,13 @@ clustermap_error clustermap_clear_acting_set(clustermap_client* client, const cl
 
 clustermap_error clustermap_report_status(clustermap_client* client, uint64_t epoch, uint64_t used_bytes,
                                           uint64_t capacity_bytes, const clustermap_pg_status* pgs, size_t pg_count) {
+  return clustermap_report_status_with_blockers(client, epoch, used_bytes, capacity_bytes, pgs, pg_count, nullptr, 0);
+}
+
+clustermap_error clustermap_report_status_with_blockers(clustermap_client* client, uint64_t epoch, uint64_t used_bytes,
+                                                        uint64_t capacity_bytes, const clustermap_pg_status* pgs,
+                                                        size_t pg_count, const clustermap_pg_blocker* blockers,
+                                                        size_t blocker_count) {
   return call_in_own_process(client, [&] {
     StatusReport report{epoch, used_bytes, capacity_bytes};
     static_assert(static_cast<PgState>(CLUSTERMAP_PG_CLEAN) == PgState::kClean);
@@ -350,7 +357,10 @@ clustermap_error clustermap_report_status(clustermap_client* client, uint64_t ep
                             pg.byte_count,
                             pg.last_clean_epoch});
     }
+    std::vector<PgBlocker> pg_blockers;
+    for (const clustermap_pg_blocker& blocker : std::span(blockers, blocker_count))
+      pg_blockers.push_back({blocker.pool_id, blocker.pg, blocker.daemon_id});
     send_or_restart(client, &Subscription::report_status,
-                    encode_status_report(report, client->subscription->get_map().get_epoch()));
+                    encode_status_report(report, client->subscription->get_map().get_epoch(), pg_blockers));
   });
 }

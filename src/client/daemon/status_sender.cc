@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <map>
+
 #include "base/error_code.h"
 #include "clustermap/clustermap.h"
 #include "clustermap/error.h"
@@ -12,6 +14,7 @@ namespace {
 // An agent accepts requests of at most 4 KiB.
 constexpr size_t kMaxNoticeBytes = 3500;
 constexpr int kMaxNoticePgCount = 32;
+constexpr size_t kMaxBlockerCount = 16;  // Of one PG.
 
 void require_argument(bool condition, const std::function<std::string()>& make_message) {
   if (!condition) throw ClientError(get_name(ErrorCode::kInvalidArgument), make_message());
@@ -19,13 +22,19 @@ void require_argument(bool condition, const std::function<std::string()>& make_m
 
 }  // namespace
 
-StatusNotices encode_status_report(const StatusReport& report, Epoch newest_epoch) {
+StatusNotices encode_status_report(const StatusReport& report, Epoch newest_epoch,
+                                   std::span<const PgBlocker> blockers) {
   require_argument(report.epoch > 0 && report.epoch <= newest_epoch, [&] {
     return fmt::format("report.epoch is {}, expected 1 to the client's epoch {}", report.epoch, newest_epoch);
   });
   require_argument(report.pgs.size() <= StatusReport::kMaxPgCount, [&] {
     return fmt::format("report.pgs has {} elements, expected at most {}", report.pgs.size(), StatusReport::kMaxPgCount);
   });
+  std::map<std::pair<PoolId, uint32_t>, std::vector<DaemonId>> blocker_ids;
+  for (const PgBlocker& blocker : blockers) {
+    std::vector<DaemonId>& ids = blocker_ids[{blocker.pool_id, blocker.pg}];
+    if (ids.size() < kMaxBlockerCount) ids.push_back(blocker.daemon_id);
+  }
   pb::DaemonNotice empty_notice;
   empty_notice.mutable_status_report()->set_epoch(report.epoch);
   empty_notice.mutable_status_report()->set_used_bytes(report.used_bytes);
@@ -51,6 +60,9 @@ StatusNotices encode_status_report(const StatusReport& report, Epoch newest_epoc
     entry.mutable_complete_daemon_ids()->Assign(pg.complete_daemon_ids.begin(), pg.complete_daemon_ids.end());
     entry.set_byte_count(pg.byte_count);
     entry.set_last_clean_epoch(pg.last_clean_epoch);
+    if (const auto ids = blocker_ids.find({pg.pool_id, pg.pg});
+        ids != blocker_ids.end() && pg.state == PgState::kInactive)
+      entry.mutable_blocker_ids()->Assign(ids->second.begin(), ids->second.end());
     byte_count += entry.ByteSizeLong() + 3;
   }
   return notices;

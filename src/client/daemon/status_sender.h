@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <span>
 
 #include "base/token_bucket.h"
 #include "clustermap/status_report.h"
@@ -13,7 +14,8 @@ namespace clustermap::client {
 using StatusNotices = std::deque<pb::DaemonNotice>;
 
 // Splits `report` into notices. Throws `invalid_argument`.
-StatusNotices encode_status_report(const StatusReport& report, Epoch newest_epoch);
+StatusNotices encode_status_report(const StatusReport& report, Epoch newest_epoch,
+                                   std::span<const PgBlocker> blockers = {});
 
 // Sends status reports no faster than relays admit them. Does no I/O.
 class StatusSender {
