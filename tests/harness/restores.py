@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import struct
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import Any
 from harness.cluster import BINARY_DIRECTORY, Cluster, Member
 from harness.clustermapctl import Clustermapctl
 from harness.tokens import hash_token
+from harness.waiting import wait_until
 
 ACCEPT_EVERY_LOSS = f"--accept-loss --discard-through {1 << 52} --wait-timeout 1ms"
 
@@ -29,12 +31,34 @@ def erase_member(member: Member, keeps_side_files: bool = False) -> None:
             file.unlink()
 
 
-def run_restore(member: Member, *arguments: object, exit_code: int = 0) -> "subprocess.CompletedProcess[str]":
-    """Runs `backup restore` on the stopped member. The cluster then uses the new admin token."""
+def wait_for_stored_epoch(member: Member, epoch: int) -> None:
+    """Returns once the member has written `epoch` to its store. It can serve an epoch before that."""
+
+    def read_stored_epoch() -> int:
+        # The header of journal.bin has four numbers, and twice a progress of three strings and four numbers.
+        header, offset = (member.directory / "journal.bin").read_bytes()[:512], 32
+        for _ in range(2):
+            for _ in range(3):
+                offset += 8 + struct.unpack_from(">Q", header, offset)[0]
+            offset += 32
+        return int(struct.unpack_from(">Q", header, offset - 32)[0])
+
+    wait_until(lambda: read_stored_epoch() >= epoch, f"epoch {epoch} in the journal of member {member.id}")
+
+
+def run_restore(
+    member: Member, *arguments: object, exit_code: int = 0, applies_pending_entries: bool = False
+) -> "subprocess.CompletedProcess[str]":
+    """Runs `backup restore` on the stopped member. The cluster then uses the new admin token.
+
+    With `applies_pending_entries`, it runs again with that decision if it has listed such entries.
+    """
     token_file = member.cluster.directory / "admin.token"
     command = [BINARY_DIRECTORY / member.program, "backup", "restore", "--config", member.config_file]
     command += ["--admin-token-file", token_file, *map(str, arguments)]
     process = subprocess.run(command, capture_output=True, text=True, check=False)
+    if applies_pending_entries and "--pending-entries discard:\n  log_index " in process.stderr:
+        return run_restore(member, *arguments, "--pending-entries", "apply", exit_code=exit_code)
     assert process.returncode == exit_code, process.stderr
     member.cluster.admin_token = token_file.read_text().strip()
     return process
@@ -63,17 +87,18 @@ def restore_cluster(
 
     That is by default the first. Starts the new generation's members, which replace `cluster.members`, and returns the
     printed summary with the field `warnings`. With `finishes`, it then accepts every loss and reinstates the admin
-    token. The flag `pause` stays set. Without `decides_pending_entries`, an entry that is not known to be chosen fails
-    the restore; with it, such entries are applied unless `arguments` has `--pending-entries`.
+    token. The flag `pause` stays set.
+
+    A demand for `--pending-entries` fails the test, unless a store is an input and `decides_pending_entries` is true:
+    a kill may interrupt any command, including the controller's. The listed entries are then applied.
     """
     previous_token = cluster.admin_token
     cluster.kill_nodes()
     for lost_member in set(cluster.members) - set(kept_members):
         erase_member(lost_member, keeps_side_files=True)
-    if decides_pending_entries and "--pending-entries" not in arguments:
-        # The kill may interrupt any command, including the controller's.
-        arguments += ("--pending-entries", "apply")
-    process = run_restore(member or cluster.members[0], *arguments)
+    has_store = "--member-dir" in arguments or any(other.data_directory.exists() for other in cluster.members)
+    may_apply = decides_pending_entries and has_store
+    process = run_restore(member or cluster.members[0], *arguments, applies_pending_entries=may_apply)
     summary = json.loads(process.stdout) | {"warnings": process.stderr}
     cluster.members = [other for other in cluster.members if str(other.id) in summary["members"]]
     cluster.start()

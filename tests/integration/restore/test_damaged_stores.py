@@ -1,12 +1,13 @@
 """A damaged store stops a restore unless an intact input has its last epoch, or the operator accepts the loss."""
 
 import os
+import shutil
 
 import pytest
 
 from harness import wait_until
 from harness.replica_connection import read_replica_status, wait_for_warning
-from harness.restores import erase_member, restore_cluster, run_restore, save_backup
+from harness.restores import erase_member, restore_cluster, run_restore, save_backup, wait_for_stored_epoch
 from integration.restore.support import FENCE, copy_directory, list_items, write_cache
 
 MARKER = {"type": "attribute.set", "scope": "cluster", "key": "marker", "value": "damaged-value"}
@@ -55,12 +56,18 @@ def test_restore_takes_the_last_write_from_the_journal(create_cluster, tmp_path)
     (member,) = cluster.members
     cluster.apply_command(FENCE)
     epoch = cluster.apply_command(MARKER)["epoch"]
-    wait_until(lambda: read_replica_status(member).epoch >= epoch, f"epoch {epoch}")
+    wait_for_stored_epoch(member, epoch)
     member.kill()
     log_file = max(copy_directory(member, tmp_path / "copy").glob("data/store/*.log"))
     os.truncate(log_file, len(log_file.read_bytes().rstrip(b"\0")) - 1)
     erase_member(member)
-    restore_cluster(cluster, "--member-dir", tmp_path / "copy")
+    # Without the mutations in the journal's second sector, the store lacks the epoch.
+    with (shutil.copytree(tmp_path / "copy", tmp_path / "control") / "journal.bin").open("r+b") as journal:
+        journal.seek(512)
+        journal.write(bytes(512))
+    assert f"had synced epoch {epoch}" in run_restore(member, "--member-dir", tmp_path / "control", exit_code=1).stderr
+    summary = restore_cluster(cluster, "--member-dir", tmp_path / "copy", decides_pending_entries=False)
+    assert summary["source_epoch"] == epoch
     assert len(list_items(cluster, "attributes")) == 1
 
 

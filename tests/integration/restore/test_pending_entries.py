@@ -9,8 +9,8 @@ import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
-from harness.restores import erase_member, restore_cluster, run_restore, save_backup
-from integration.restore.support import copy_directory, list_items, write_cache
+from harness.restores import erase_member, restore_cluster, run_restore, save_backup, wait_for_stored_epoch
+from integration.restore.support import FENCE, copy_directory, list_items, write_cache
 
 ASSIGNMENT = {"type": "client.assign", "name": "vm", "instance_ids": ["destination"], "force": True}
 REQUEST_ID = "pending"
@@ -104,5 +104,18 @@ def test_higher_ballot_of_another_generation_drops_no_acknowledged_entry(cluster
     member.kill()
     inputs = ["--member-dir", directory, "--source", directory]
     assert REQUEST_ID in run_restore(member, *inputs, exit_code=1).stderr
-    restore_cluster(cluster, *inputs, "--pending-entries", "apply", kept_members=[member])
+    assert REQUEST_ID in restore_cluster(cluster, *inputs, kept_members=[member])["warnings"]
     assert get_assigned_instances(cluster) == ["destination"]
+
+
+@pytest.mark.parametrize("kept_count", [1, 3])
+def test_stores_that_have_applied_every_entry_need_no_decision(create_cluster, kept_count):
+    cluster = create_cluster(member_count=3)
+    epoch = cluster.apply_command(FENCE)["epoch"]
+    for member in cluster.members:
+        wait_for_stored_epoch(member, epoch)
+    kept_members = cluster.members[:kept_count]
+    inputs = [text for member in kept_members[1:] for text in ("--member-dir", member.directory)]
+    summary = restore_cluster(cluster, *inputs, kept_members=kept_members, decides_pending_entries=False)
+    assert summary["source_epoch"] == epoch
+    assert len(list_items(cluster, "blocklist")) == 1
