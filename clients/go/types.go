@@ -960,6 +960,8 @@ type Flag struct {
 	Scope string   `json:"scope"`
 	// `maintenance.enter` has set it; absent otherwise.
 	Maintenance *bool `json:"maintenance,omitempty"`
+	// `flag.set` has set it too, so `maintenance.exit` keeps it; absent otherwise.
+	OutlastsMaintenance *bool `json:"outlasts_maintenance,omitempty"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
 }
@@ -995,7 +997,8 @@ func (command FlagSet) MarshalJSON() ([]byte, error) {
 	return encodeCommand("flag.set", fields(command))
 }
 
-// Clear a flag. Needs the role operator.
+// Clear a flag. A maintenance of the scope continues if `flag.set` had set its `noout` too, and ends otherwise.
+// Needs the role operator.
 type FlagUnset struct {
 	// The flag.
 	Flag FlagName `json:"flag"`
@@ -1902,7 +1905,7 @@ func (command MaintenanceEnter) MarshalJSON() ([]byte, error) {
 	return encodeCommand("maintenance.enter", fields(command))
 }
 
-// End a maintenance, and clear its `noout`. Needs the role operator.
+// End a maintenance, and clear its `noout` unless `flag.set` has set it too. Needs the role operator.
 type MaintenanceExit struct {
 	// `site:NAME`, `rack:NAME` or `host:NAME`.
 	Scope     string `json:"scope"`
@@ -2049,7 +2052,8 @@ type OverrideSet struct {
 	PG int64 `json:"pg"`
 	// Daemon ids, primary first.
 	Daemons []int64 `json:"daemons"`
-	// Keep existing data where it is, even against the pool's rule or device class, until `balance run` releases it.
+	// Keep existing data where it is until `balance run` releases it; with `force`, also against the pool's rule or
+	// device class.
 	Pinned    *bool  `json:"pinned,omitempty"`
 	IfVersion *int64 `json:"if_version,omitempty"`
 	Force     *bool  `json:"force,omitempty"`
@@ -2196,7 +2200,7 @@ type PoolCreate struct {
 	Size *int64 `json:"size,omitempty"`
 	// Data and parity shards, instead of `size`.
 	Erasure *Erasure `json:"erasure,omitempty"`
-	// The id of a pool that a restore lost, or an id above all so far (default: the next).
+	// The id of a pool that a restore lost, or with `force` another (default: the next).
 	ID *int64 `json:"id,omitempty"`
 	// The number of replicas or shards that I/O requires, from 1 (erasure: `k`) to `size`.
 	MinSize *int64 `json:"min_size,omitempty"`

@@ -194,6 +194,9 @@ constexpr ItemField<fb::Flag> kFlagFields[] = {
     {{"scope", kString}, write_member<&fb::Flag::scope>},
     {{"maintenance", kBoolean, "`maintenance.enter` has set it; absent otherwise", kOptional},
      write_member<&fb::Flag::is_maintenance>},
+    {{"outlasts_maintenance", kBoolean, "`flag.set` has set it too, so `maintenance.exit` keeps it; absent otherwise",
+      kOptional},
+     write_member<&fb::Flag::outlasts_maintenance>},
 };
 
 void write_scope(FieldWriter& writer, const fb::Attribute& attribute) {

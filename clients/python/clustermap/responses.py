@@ -142,6 +142,7 @@ class Flag(TypedDict):
     flag: commands.FlagName
     scope: str
     maintenance: NotRequired[bool]
+    outlasts_maintenance: NotRequired[bool]
     version: int
 
 

@@ -10,7 +10,7 @@ from typing import Any
 
 from clustermap import Client, NotFoundError
 from clustermapctl import output
-from clustermapctl.command_files import locate_errors, read_commands
+from clustermapctl.command_files import locate_errors, read_commands, sum_deleted_overrides
 from clustermapctl.import_batches import Batch, ImportFile
 from clustermapctl.import_checkpoint import Checkpoint, CheckpointChangedError, find_checkpoint, format_import_id
 from clustermapctl.import_checkpoint import list_checkpoints, read_checkpoint
@@ -96,9 +96,7 @@ def import_file(invocation: Invocation) -> Any:
         "request_id": options.request_id or checkpoint.id,
         "resumed_count": len(commands) - sum(len(batch.entries) for batch, _ in results),
         "epoch": results[-1][1]["epoch"] if results else client.get_status()["epoch"],
-        "deleted_overrides": [item for _, result in results for item in result.get("deleted_overrides", [])],
-        "deleted_override_count": sum(result.get("deleted_override_count", 0) for _, result in results),
-    }
+    } | sum_deleted_overrides([result for _, result in results])
     if not missing_records:
         return summary
     return summary | {"status": "incomplete"} | _report_missing_records(invocation, missing_records)

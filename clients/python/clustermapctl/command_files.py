@@ -10,12 +10,12 @@ import math
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from clustermap import RequestError
 from clustermapctl.operation import UsageError
 from clustermapctl.output import print_diagnostic
-from clustermapctl.values import parse_integer, parse_weight
+from clustermapctl.values import MAX_BATCH_SIZE, parse_integer, parse_weight
 
 _REQUIRED_COLUMNS: dict[str, Callable[[str], object]] = {
     "id": parse_integer,
@@ -26,13 +26,13 @@ _REQUIRED_COLUMNS: dict[str, Callable[[str], object]] = {
 _COLUMNS = _REQUIRED_COLUMNS | {"site": str, "device_class": str, "public_key": str}
 _HEADER_DESCRIPTION = "id, host, rack, weight and optionally site, device_class and public_key"
 _NON_WHITESPACE = re.compile(r"\S")
+# Keeps a batch below the server's limits of 1 MiB and 150,000 JSON values.
+_MAX_BATCH_TEXT_LENGTH = 256 << 10
+_Item = TypeVar("_Item")
 
 
 class Entry(NamedTuple):
-    """`text_length` is the command's length in the file."""
-
     line_number: int
-    text_length: int
     command: dict[str, Any]
 
 
@@ -64,6 +64,31 @@ def flatten_commands(commands: Iterable[Any]) -> Iterator[Any]:
     """Replaces each batch with its commands."""
     for command in commands:
         yield from command["commands"] if command["type"] == "batch" else [command]
+
+
+def split_requests(
+    items: Iterable[_Item], get_command: Callable[[_Item], Any], max_count: int = MAX_BATCH_SIZE
+) -> list[list[_Item]]:
+    """Divides `items` into consecutive groups whose commands fit into one batch. A batch is alone in its group."""
+    requests: list[list[_Item]] = []
+    text_length = 0
+    for item in items:
+        command = get_command(item)
+        length = _MAX_BATCH_TEXT_LENGTH + 1 if command["type"] == "batch" else len(json.dumps(command))
+        text_length += length
+        if not requests or len(requests[-1]) >= max_count or text_length > _MAX_BATCH_TEXT_LENGTH:
+            requests.append([])
+            text_length = length
+        requests[-1].append(item)
+    return requests
+
+
+def sum_deleted_overrides(results: list[Any]) -> dict[str, Any]:
+    """Returns these fields of a result for all `results` together."""
+    return {
+        "deleted_overrides": [item for result in results for item in result.get("deleted_overrides", [])],
+        "deleted_override_count": sum(result.get("deleted_override_count", 0) for result in results),
+    }
 
 
 def _skip_whitespace(text: str, offset: int) -> int:
@@ -113,7 +138,7 @@ def _parse_json(text: str) -> Iterator[Entry]:
             _check_command(command)
         except (ValueError, RecursionError) as error:
             raise ValueError(f"command at line {line_number}: {error}") from error
-        yield Entry(line_number, end_offset - offset, command)
+        yield Entry(line_number, command)
         end_offset = _skip_whitespace(text, end_offset)
         if text.startswith(",", end_offset):
             end_offset = _skip_whitespace(text, end_offset + 1)
@@ -161,7 +186,7 @@ def _parse_csv(text: str) -> Iterator[Entry]:
             try:
                 if delimiter == ",":
                     _check_decimal_comma(names, cells)
-                yield Entry(line_number, sum(map(len, cells)), _parse_daemon(names, cells))
+                yield Entry(line_number, _parse_daemon(names, cells))
             except ValueError as error:
                 raise ValueError(f"line {line_number}: {error}") from error
 

@@ -5,22 +5,23 @@ import sys
 from typing import Any
 
 from clustermap import Client, RequestError
-from clustermapctl import arguments, output, writes
+from clustermap.transport import generate_request_id
+from clustermapctl import arguments, output, views, writes
+from clustermapctl.command_files import split_requests, sum_deleted_overrides
 from clustermapctl.declared import COMMAND_ROUTE
-from clustermapctl.import_batches import MAX_BATCH_TEXT_LENGTH
 from clustermapctl.import_state import read_records
 from clustermapctl.operation import EXIT_DIFFERENT, Argument, Invocation, Operation, UsageError
 from clustermapctl.state_file import STATE_FIELDS, State, format_state, read_state
 from clustermapctl.state_plan import Step, plan_steps, select_desired_state
-from clustermapctl.values import MAX_BATCH_SIZE
 
 # A change of a daemon or a pool can delete overrides, flags and attributes, which the second round writes again.
 _MAX_ROUND_COUNT = 3
+# What the plan of a kind reads besides it.
+_REFERENCED_KINDS = {"rack": ("daemon", "relay", "agent"), "pool": ("override",), "override": ("daemon",)}
 
 
 def _read_map(client: Client, kinds: set[str]) -> State:
-    """Adds the kinds to which `kinds` refer."""
-    kinds = kinds | ({"daemon", "relay", "agent"} if "rack" in kinds else set())
+    kinds = kinds.union(*(_REFERENCED_KINDS.get(kind, ()) for kind in kinds))
     return {kind: read_records(client, kind) for kind in STATE_FIELDS if kind in kinds}
 
 
@@ -35,7 +36,10 @@ def _plan_steps(invocation: Invocation, state: State) -> list[Step]:
 
 
 def _describe_steps(steps: list[Step]) -> dict[str, Any]:
-    return {"changes": [{"record": step.record_name, "command": step.command} for step in steps]}
+    return {
+        "changes": [{"record": step.record_name, "command": step.command} for step in steps],
+        "warnings": [step.warning for step in steps if step.warning],
+    }
 
 
 def diff_state(invocation: Invocation) -> Any:
@@ -44,27 +48,41 @@ def diff_state(invocation: Invocation) -> Any:
     return _describe_steps(steps)
 
 
-def _split_batches(steps: list[Step]) -> list[list[Step]]:
-    batches: list[list[Step]] = []
-    text_length = 0
-    for step in steps:
-        text_length += (length := len(json.dumps(step.command)))
-        if not batches or len(batches[-1]) == MAX_BATCH_SIZE or text_length > MAX_BATCH_TEXT_LENGTH:
-            batches.append([])
-            text_length = length
-        batches[-1].append(step)
-    return batches
-
-
 def _confirm_steps(invocation: Invocation, steps: list[Step]) -> None:
     if not invocation.options.force and (names := [step.record_name for step in steps if step.deletes_pool]):
         raise UsageError(f"--prune would delete {output.format_names(names)} with all objects, which needs --force")
+    for step in steps:
+        if step.warning:
+            output.print_diagnostic(f"warning: {step.warning}")
+    if names := [step.record_name for step in steps if step.needs_confirmation]:
+        writes.confirm_action(invocation, f"the file replaces {output.format_names(names)} of an orchestrator")
     writes.confirm_commands(invocation, [step.command for step in steps])
 
 
+def _force_unused_pool_ids(client: Client, commands: list[Any]) -> list[Any]:
+    """Forces each creation of a pool whose id no pool has had, if a dry run without the ids passes every guard."""
+
+    def has_id(command: Any) -> bool:
+        return command["type"] == "pool.create" and "id" in command
+
+    def remove_id(command: Any) -> Any:
+        return {name: value for name, value in command.items() if name != "id"} if has_id(command) else command
+
+    if not any(map(has_id, commands)):
+        return commands
+    batch: Any = {"type": "batch", "commands": list(map(remove_id, commands))}
+    client.preview_command(batch)
+    probe: Any = {"type": "pool.create", "name": generate_request_id(), "pg_count": 1, "size": 1, "force": True}
+    changes: Any = client.preview_command(probe)["changes"]
+    next_id = next(change["item"]["id"] for change in changes if change["kind"] == "pool")
+    return [item | {"force": True} if has_id(item) and item["id"] >= next_id else item for item in commands]
+
+
 def _submit_batch(invocation: Invocation, batch: list[Step]) -> Any:
-    command: Any = {"type": "batch", "commands": [step.command for step in batch], "force": invocation.options.force}
+    commands, is_forced = [step.command for step in batch], invocation.options.force
     try:
+        commands = commands if is_forced else _force_unused_pool_ids(invocation.client, commands)
+        command: Any = {"type": "batch", "commands": commands, "force": is_forced}
         return invocation.client.submit_command(command)
     except RequestError as error:
         if error.command_index is None:
@@ -77,13 +95,18 @@ def apply_state(invocation: Invocation) -> Any:
     state = read_state(invocation.options.file)
     invocation.recovery_hint = "the file may be partly applied; `diff` shows the rest, and a rerun applies it"
     applied_steps: list[Step] = []
-    result: Any = {}
+    results: list[Any] = []
+
+    def describe_outcome(status: str) -> Any:
+        outcome = {"status": status, "epoch": results[-1]["epoch"] if results else None}
+        return outcome | _describe_steps(applied_steps) | sum_deleted_overrides(results)
+
     for _ in range(_MAX_ROUND_COUNT):
         if not (steps := _plan_steps(invocation, state)):
-            return {"status": "applied", "epoch": result.get("epoch")} | _describe_steps(applied_steps)
+            return describe_outcome("applied")
         _confirm_steps(invocation, steps)
-        for batch in _split_batches(steps):
-            result = _submit_batch(invocation, batch)
+        for batch in split_requests(steps, lambda step: step.command):
+            results.append(_submit_batch(invocation, batch))
             invocation.is_partly_applied = True
         applied_steps += steps
     names = list(dict.fromkeys(step.record_name for step in steps))
@@ -92,19 +115,20 @@ def apply_state(invocation: Invocation) -> Any:
         "service spells a value differently, which `export` shows"
     )
     invocation.exit_code = EXIT_DIFFERENT
-    return {"status": "incomplete", "epoch": result["epoch"]} | _describe_steps(applied_steps)
+    return describe_outcome("incomplete")
 
 
 def _render_diff(document: Any) -> list[str]:
     commands = [dict(change["command"]) for change in document["changes"]]
     lines = [" ".join([item.pop("type"), *(f"{key}={json.dumps(item[key])}" for key in item)]) for item in commands]
-    return lines or ["no changes"]
+    return lines + [f"warning: {text}" for text in document["warnings"]] or ["no changes"]
 
 
 def _render_application(document: Any) -> list[str]:
     if not document["changes"]:
         return ["no changes"]
-    return [f"applied {output.format_count(len(document['changes']), 'command')}, up to epoch {document['epoch']}"]
+    counts = {"command_count": len(document["changes"]), "resumed_count": 0}
+    return views.render_import(document | counts | {"status": "applied"})
 
 
 _FILE_ARGUMENTS = [

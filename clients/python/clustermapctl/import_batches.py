@@ -8,12 +8,10 @@ import os
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
-from clustermapctl.command_files import Entry, flatten_commands
+from clustermapctl.command_files import Entry, flatten_commands, split_requests
 from clustermapctl.values import MAX_BATCH_SIZE
 
 DIGEST_LENGTH = 8
-# Keeps a batch below the server's limits of 1 MiB and 150,000 JSON values.
-MAX_BATCH_TEXT_LENGTH = 256 << 10
 _MAX_SOURCE_LENGTH = 200
 
 
@@ -64,19 +62,17 @@ class ImportFile:
         self, applied_digests: list[str], batch_size: int, is_in_map: Callable[[Any], bool]
     ) -> list[Batch]:
         """Batches do not nest, so a batch in the file is sent alone. A command that `is_in_map` is not sent."""
-        batches: list[Batch] = []
-        text_length = 0
-        for index, entry, digests in self.iterate_pending_entries(applied_digests):
-            length = MAX_BATCH_TEXT_LENGTH + 1 if entry.command["type"] == "batch" else entry.text_length
-            text_length += length
-            if not batches or len(batches[-1].digests) >= batch_size or text_length > MAX_BATCH_TEXT_LENGTH:
-                batches.append(Batch([], [], index, index))
-                text_length = length
-            batches[-1].entries.extend([] if is_in_map(entry.command) else [entry])
-            # The service names the line of a batch that is too long.
-            batches[-1].digests.extend(digests[:MAX_BATCH_SIZE])
-            batches[-1] = batches[-1]._replace(end_index=index + 1)
-        return batches
+        pending_entries = self.iterate_pending_entries(applied_digests)
+        return [
+            Batch(
+                [entry for _, entry, _ in group if not is_in_map(entry.command)],
+                # The service names the line of a batch that is too long.
+                [digest for _, _, digests in group for digest in digests[:MAX_BATCH_SIZE]],
+                group[0][0],
+                group[-1][0] + 1,
+            )
+            for group in split_requests(pending_entries, lambda item: item[1].command, batch_size)
+        ]
 
     def iterate_pending_entries(self, applied_digests: list[str]) -> Iterator[tuple[int, Entry, list[str]]]:
         """Each applied digest accounts for the first command that has it, so a line that the file repeats stays."""

@@ -5,12 +5,11 @@ from typing import Any
 
 from clustermap import Client, RefusedError, RejectedError
 from clustermapctl import output
-from clustermapctl.command_files import Entry, flatten_commands, locate_errors
-from clustermapctl.import_batches import MAX_BATCH_TEXT_LENGTH, Batch, ImportFile, build_command
+from clustermapctl.command_files import Entry, flatten_commands, locate_errors, split_requests
+from clustermapctl.import_batches import Batch, ImportFile, build_command
 from clustermapctl.import_state import DaemonInventory
 from clustermapctl.operation import Invocation
 from clustermapctl.record_names import LISTED_KINDS, format_record_name
-from clustermapctl.values import MAX_BATCH_SIZE
 
 # A preview lists only the published records, and these commands write others.
 _UNPUBLISHED_COMMAND_PREFIXES = ("backup.", "budget.", "token.")
@@ -25,20 +24,11 @@ def _iterate_commands(entries: Iterable[Entry]) -> Iterator[Entry]:
             continue
         force = {name: entry.command[name] for name in entry.command.keys() & {"force"}}
         for command in commands:
-            yield Entry(entry.line_number, entry.text_length // len(commands), force | command)
+            yield Entry(entry.line_number, force | command)
 
 
 def _merge_entries(entries: Iterable[Entry]) -> list[list[Entry]]:
-    requests: list[list[Entry]] = []
-    text_length = 0
-    for entry in _iterate_commands(entries):
-        length = MAX_BATCH_TEXT_LENGTH + 1 if entry.command["type"] == "batch" else entry.text_length
-        text_length += length
-        if not requests or len(requests[-1]) == MAX_BATCH_SIZE or text_length > MAX_BATCH_TEXT_LENGTH:
-            requests.append([])
-            text_length = length
-        requests[-1].append(entry)
-    return requests
+    return split_requests(_iterate_commands(entries), lambda entry: entry.command)
 
 
 def _list_record_names(command: Any, includes_location: bool) -> set[str]:

@@ -78,14 +78,28 @@ def _write_record(kind: str, target: Any, current: Any) -> Iterator[dict[str, An
         yield {"type": "client.assign" if assignment else "client.unassign"} | identity | assignment
 
 
-def _write_flag(target: Any, current: Any) -> Iterator[dict[str, Any]]:
-    """flag.set neither starts nor ends a maintenance."""
-    if target.get("maintenance"):
-        yield {"type": "maintenance.enter", "scope": target["scope"]}
-        return
-    if current is not None:
-        yield {"type": "maintenance.exit", "scope": target["scope"]}
-    yield from _write_record("flag", target, current)
+def _is_maintenance(flag: Any) -> bool:
+    return flag is not None and bool(flag.get("maintenance"))
+
+
+def is_set_explicitly(flag: Any) -> bool:
+    """Whether flag.set has set the item `flag`, which may be None, with or without a maintenance."""
+    return flag is not None and bool(not flag.get("maintenance") or flag.get("outlasts_maintenance"))
+
+
+def plan_flag(target: Any, current: Any) -> list[dict[str, Any]]:
+    """Either item may be None. flag.set and maintenance.enter each own a part of the record."""
+    identity = select_identity("flag", target or current)
+    removals, additions = [], []
+    for has_part, fields, addition_type, removal_type in [
+        (is_set_explicitly, identity, "flag.set", "flag.unset"),
+        (_is_maintenance, {"scope": identity["scope"]}, "maintenance.enter", "maintenance.exit"),
+    ]:
+        if has_part(current) and not has_part(target):
+            removals.append({"type": removal_type} | fields)
+        if has_part(target) and not has_part(current):
+            additions.append({"type": addition_type} | fields)
+    return removals + additions
 
 
 def plan_write(kind: str, target: Any, current: Any, is_host_moved: bool = False) -> list[dict[str, Any]]:
@@ -93,7 +107,7 @@ def plan_write(kind: str, target: Any, current: Any, is_host_moved: bool = False
     if kind == "rack":
         return [{"type": "rack.move", "rack": target["rack"], "site": target["site"]}]
     if kind == "flag":
-        return list(_write_flag(target, current))
+        return plan_flag(target, current)
     if kind == "pool" and current is not None:
         return list(_update_pool(target, current))
     if kind == "daemon" and current is not None:

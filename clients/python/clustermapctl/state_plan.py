@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from clustermapctl.operation import UsageError
-from clustermapctl.record_commands import make_removal, plan_write
+from clustermapctl.output import format_count
+from clustermapctl.record_commands import is_set_explicitly, make_removal, plan_write
 from clustermapctl.record_names import format_record_name
 from clustermapctl.state_file import State, select_fields
 
@@ -13,6 +14,7 @@ _UNORDERED_FIELDS = ("public_keys", "sections", "sites")
 _IMMUTABLE_POOL_FIELDS = ("id", "erasure", "object_hash")
 # In any other field, null means that it is not managed.
 _NULLABLE_FIELDS = ("device_class", "rack", "sections", "sites", "copies_per_site")
+_RULE_FIELDS = ("failure_domain", "device_class", "sites", "copies_per_site")
 _DEPENDENT_KINDS = ("override", "flag", "attribute", "client")
 # What an item means by omitting these.
 _DEFAULT_VALUES = {
@@ -26,8 +28,12 @@ _DEFAULT_VALUES = {
 
 
 class Step(NamedTuple):
+    """`warning` names what the command destroys beyond what the file asks for."""
+
     record_name: str
     command: Any
+    warning: str = ""
+    needs_confirmation: bool = False
 
     @property
     def deletes_pool(self) -> bool:
@@ -54,7 +60,9 @@ def select_desired_state(items: State) -> State:
         kind: {
             name: _convert_item(kind, item)
             for name, item in items[kind].items()
-            if not item.get("owner") and not item.get("maintenance") and (kind != "rack" or item["rack"] in used_racks)
+            if not item.get("owner")
+            and (kind != "flag" or is_set_explicitly(item))
+            and (kind != "rack" or item["rack"] in used_racks)
         }
         for kind in items
     }
@@ -103,6 +111,7 @@ class _Planner:
             items[kind] = {format_record_name(kind, item): item for item in renamed_items}
         self._items = items
         self._used_racks = _list_used_racks(items)
+        self._has_booted_daemon = any(item["up_from_epoch"] for item in items.get("daemon", {}).values())
         self._sites = {item["rack"]: item["site"] for item in desired.get("rack", {}).values()}
 
     def rename_pools(self) -> Iterator[Step]:
@@ -152,14 +161,43 @@ class _Planner:
     def write_records(self, *kinds: str) -> Iterator[Step]:
         for kind in kinds:
             desired_items = list(self._desired.get(kind, {}).items())
-            if kind == "pool":  # An id below one that was used is unsafe.
+            if kind == "pool":  # An id below one that was used may be that of a deleted pool.
                 desired_items.sort(key=lambda pair: pair[1].get("id") or float("inf"))
             for name, desired in desired_items:
                 for command in self._plan_record(kind, name, desired):
-                    yield Step(name, self._add_site(command))
+                    yield self._make_step(kind, name, self._add_site(command))
+
+    def _make_step(self, kind: str, name: str, command: Any) -> Step:
+        item = self._items[kind].get(name, {})
+        if command["type"] == "client.grant":
+            # Meanwhile, an orchestrator may create the client, or become its owner.
+            command |= {"if_version": item.get("version", 0)}
+            if owner := item.get("owner"):
+                warning = f"{name} belongs to the orchestrator {owner}, and the file replaces its keys and pools"
+                return Step(name, command, warning, needs_confirmation=True)
+        if command["type"] == "override.set" and command.get("pinned") and not self._has_booted_daemon:
+            # The pin declares where another system has put the data, and no copy depends on this map yet.
+            return Step(name, command | {"force": True})
+        if command["type"] == "pool.update":
+            return Step(name, command, self._describe_deleted_overrides(command))
+        return Step(name, command)
+
+    def _describe_deleted_overrides(self, update: Any) -> str:
+        if update.keys().isdisjoint({"size", *_RULE_FIELDS}):
+            return ""
+        count = sum(
+            item["pool"] == update["name"] and name not in self._desired.get("override", {})
+            and ("size" in update or not item.get("pinned"))
+            for name, item in self._items["override"].items()
+        )
+        overrides = f"{format_count(count, 'override')} of pool {update['name']}"
+        if "size" in update:
+            return f"the new size deletes {overrides}, whose data then moves" if count else ""
+        return f"the new rule deletes each that breaks it among {overrides}" if count else ""
 
     def _plan_record(self, kind: str, name: str, desired: Any) -> list[Any]:
-        if (item := self._items[kind].get(name)) is None:
+        item = self._items[kind].get(name)
+        if item is None or (kind == "flag" and not is_set_explicitly(item)):
             is_marked = desired.get("in") is not None
             return plan_write(kind, desired | {"in": desired.get("in"), "mark_in_on_boot": not is_marked}, None)
         current = _convert_item(kind, item)

@@ -163,7 +163,7 @@ def _invert_change(change: Any, is_host_moved: bool, retired_disks: dict[int, An
     if kind == "daemon" and previous and (disk := retired_disks.get(previous["id"])):
         restoration = {"type": "daemon.restore_disk", "id": previous["id"], "epoch": disk["epoch"]}
         commands = [restoration, *plan_write(kind, previous, current or disk, is_host_moved)]
-    elif previous is None:
+    elif previous is None and kind != "flag":
         commands = [make_removal(kind, current)]
     else:
         commands = plan_write(kind, previous, current, is_host_moved)

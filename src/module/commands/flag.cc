@@ -26,6 +26,19 @@ Status store_flag(Transaction& transaction, const Command& command, std::string_
   RETURN_IF_ERROR(check_record_version<fb::Flag>(transaction, command, key));
   const auto* previous = map::find_decoded<fb::Flag>(transaction, key);
   flag.is_maintenance = is_maintenance || (previous != nullptr && previous->is_maintenance());
+  const bool was_set_explicitly =
+      previous != nullptr && (!previous->is_maintenance() || previous->outlasts_maintenance());
+  flag.outlasts_maintenance = flag.is_maintenance && (!is_maintenance || was_set_explicitly);
+  return transaction.put_record(key, flag);
+}
+
+// Of a flag that both flag.set and maintenance.enter have set, keeps the part of the other command.
+Status keep_other_owner(Transaction& transaction, const Command& command, std::string_view key, const fb::Flag& record,
+                        bool is_maintenance) {
+  RETURN_IF_ERROR(check_version(command, record.version()));
+  fb::FlagT flag = map::unpack_record(record);
+  flag.is_maintenance = is_maintenance;
+  flag.outlasts_maintenance = false;
   return transaction.put_record(key, flag);
 }
 
@@ -36,8 +49,11 @@ Status set_flag(Transaction& transaction, const Command& command) {
 Status unset_flag(Transaction& transaction, const Command& command) {
   const std::string_view flag = command.fields.get_text("flag");
   const std::string_view scope = command.fields.get_text("scope");
-  return delete_existing_record<fb::Flag>(transaction, command, map::make_flag_key(flag, scope), "flag", "flag ", flag,
-                                          " on ", scope);
+  const std::string key = map::make_flag_key(flag, scope);
+  const auto* record = map::find_decoded<fb::Flag>(transaction, key);
+  if (record != nullptr && record->outlasts_maintenance())
+    return keep_other_owner(transaction, command, key, *record, /*is_maintenance=*/true);
+  return delete_existing_record<fb::Flag>(transaction, command, key, "flag", "flag ", flag, " on ", scope);
 }
 
 Status validate_location_scope(JsonValue& value) {
@@ -58,8 +74,13 @@ Status enter_maintenance(Transaction& transaction, const Command& command) {
 
 Status exit_maintenance(Transaction& transaction, const Command& command) {
   const std::string_view scope = command.fields.get_text("scope");
-  return delete_existing_record<fb::Flag>(transaction, command, map::make_flag_key("noout", scope), "scope",
-                                          "a maintenance of ", scope);
+  const std::string key = map::make_flag_key("noout", scope);
+  const auto* record = map::find_decoded<fb::Flag>(transaction, key);
+  if (record != nullptr && !record->is_maintenance())
+    return make_error(kNotFound, "scope", "a maintenance of ", scope, " does not exist; flag.unset clears its noout");
+  if (record != nullptr && record->outlasts_maintenance())
+    return keep_other_owner(transaction, command, key, *record, /*is_maintenance=*/false);
+  return delete_existing_record<fb::Flag>(transaction, command, key, "scope", "a maintenance of ", scope);
 }
 
 void estimate_maintenance_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
@@ -87,6 +108,7 @@ constexpr CommandType kFlagTypes[] = {
     {.name = "flag.unset",
      .role = Role::kOperator,
      .summary = "Clear a flag",
+     .details = "A maintenance of the scope continues if `flag.set` had set its `noout` too, and ends otherwise",
      .fields = kFlagFields,
      .example = R"({"flag": "noout", "scope": "cluster"})",
      .apply_command = unset_flag},
@@ -100,7 +122,7 @@ constexpr CommandType kFlagTypes[] = {
      .estimate_fuel = estimate_maintenance_fuel},
     {.name = "maintenance.exit",
      .role = Role::kOperator,
-     .summary = "End a maintenance, and clear its `noout`",
+     .summary = "End a maintenance, and clear its `noout` unless `flag.set` has set it too",
      .fields = kMaintenanceFields,
      .example = R"({"scope": "host:host7"})",
      .apply_command = exit_maintenance},

@@ -18,6 +18,19 @@ Status record_pinned_classes(Transaction& transaction, const fb::Pool& record, s
   return transaction.put_record(map::make_pool_key(pool.id), pool);
 }
 
+// A PG whose pin breaks the rule already may get another such pin, as a drain gives it.
+Status guard_pin(const Transaction& transaction, const Command& command, const fb::Pool& pool,
+                 const fb::OverrideT& entry) {
+  const Status rule_status = check_override(transaction, pool, entry.pg, entry.daemons);
+  if (rule_status || command.is_forced) return {};
+  const auto* previous = map::find_decoded<fb::Override>(transaction, map::make_override_key(pool.id(), entry.pg));
+  if (previous != nullptr && previous->is_pinned() &&
+      !check_override(transaction, pool, entry.pg, {previous->daemons()->data(), previous->daemons()->size()})) {
+    return {};
+  }
+  return make_unsafe_error("daemons", "the pin breaks the rule of its pool: ", rule_status.error().message);
+}
+
 Status set_override(Transaction& transaction, const Command& command) {
   const auto pool = get_pool(transaction, command.fields.get_text("pool"), "pool");
   RETURN_IF_ERROR(pool);
@@ -32,6 +45,7 @@ Status set_override(Transaction& transaction, const Command& command) {
     return make_error(kFailedPrecondition, "pinned", "pinned needs a pool with placement_version 2");
   RETURN_IF_ERROR(check_override(transaction, **pool, entry.pg, entry.daemons,
                                  entry.is_pinned ? OverrideCheck::kPinned : OverrideCheck::kAllDaemons));
+  if (entry.is_pinned) RETURN_IF_ERROR(guard_pin(transaction, command, **pool, entry));
   if (entry.is_pinned) RETURN_IF_ERROR(record_pinned_classes(transaction, **pool, entry.daemons));
   return transaction.put_record(key, entry);
 }
@@ -47,7 +61,7 @@ Status remove_override(Transaction& transaction, const Command& command) {
 
 void estimate_set_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
   estimate.add_references(fields.get_member("daemons").children.size());
-  if (fields.has_member("pinned")) estimate.add_references(2 * fields.get_member("daemons").children.size() + 10);
+  if (fields.has_member("pinned")) estimate.add_references(4 * fields.get_member("daemons").children.size() + 11);
 }
 
 // Sets the `number` of each -1 to map::kNoDaemon.
@@ -73,7 +87,8 @@ constexpr Field kSetFields[] = {
     {"pg", kPgNumber, "The PG number"},
     {"daemons", kOverrideDaemons, "Daemon ids, primary first"},
     {"pinned", kBoolean,
-     "Keep existing data where it is, even against the pool's rule or device class, until `balance run` releases it",
+     "Keep existing data where it is until `balance run` releases it; with `force`, also against the pool's rule or "
+     "device class",
      kOptional},
 };
 

@@ -81,7 +81,8 @@ Status check_reused_id(const HostRecords& records, const Command& command, PoolI
   if (records.find_record(map::make_pool_key(id)))
     return make_error(kAlreadyExists, "id", "pool id ", id, " is in use");
   if (id > last_pool_id) {
-    if (id - last_pool_id <= kMaxSkippedPoolIdCount) return {};
+    if (id - last_pool_id <= kMaxSkippedPoolIdCount)
+      return require_force(command, "id", "no pool of this cluster has had id ", id, ", so no restore has lost it");
     return make_error(kFailedPrecondition, "id", "id ", id, " is more than ", kMaxSkippedPoolIdCount,
                       " above the highest pool id so far, ", last_pool_id);
   }
@@ -309,8 +310,8 @@ constexpr Field kPoolCreateFields[] = {
     {"pg_count", kInteger<1, kMaxPgCount>, "The number of PGs"},
     kSizeField,
     {"erasure", map::kErasure, "Data and parity shards, instead of `size`", kOptional},
-    {"id", kInteger<1, UINT32_MAX>,
-     "The id of a pool that a restore lost, or an id above all so far (default: the next)", kOptional},
+    {"id", kInteger<1, UINT32_MAX>, "The id of a pool that a restore lost, or with `force` another (default: the next)",
+     kOptional},
     kMinSizeField,
     {"failure_domain", map::kFailureDomainChoice,
      "Separates the replicas (default: rack if the class has daemons in `size` racks, otherwise host)", kOptional},

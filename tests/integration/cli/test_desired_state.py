@@ -152,3 +152,59 @@ def test_duplicate_pool_id_does_not_rename_the_pool(ctl):
 def test_empty_device_class_equals_null(ctl):
     state = {"daemons": [STATE["daemons"][0] | {"device_class": ""}]}
     assert run_with_state(ctl, "apply", state).stdout == "no changes\n"
+
+
+def test_overrides_that_a_change_of_their_pool_deletes_are_announced_and_listed(ctl):
+    pool = STATE["pools"][0]
+    assert "warning" not in run_with_state(ctl, "diff", {"pools": [pool | {"pg_count": 32}]}, 12).stdout
+    state = {"pools": [pool | {"failure_domain": "rack"}]}
+    assert "deletes each that breaks it among 1 override of" in run_with_state(ctl, "diff", state, 12).stdout
+    state = {"pools": [pool | {"size": 4}]}
+    overrides = [STATE["overrides"][0] | {"daemons": [0, 4, 8, 10]}]
+    assert "warning" not in run_with_state(ctl, "diff", state | {"overrides": overrides}, 12).stdout
+    expected_warning = "the new size deletes 1 override of pool volumes"
+    assert expected_warning in run_with_state(ctl, "diff", state, 12).stdout
+    result = run_with_state(ctl, "apply", state)
+    assert expected_warning in result.stderr and "deleted 1 override:" in result.stdout
+
+
+def test_client_of_an_orchestrator_is_replaced_only_after_a_confirmation(ctl):
+    token = create_token(ctl.cluster, "nova", "orchestrator")
+    ctl.run_command(f"client grant vm --public-key {KEY} --pool volumes:rw", env={"CLUSTERMAP_TOKEN": token})
+    expected = ctl.get_json("client show vm")["item"]
+    client = {"name": "vm", "public_keys": [KEY], "pools": {"volumes": "rw"}}
+    assert run_with_state(ctl, "apply", {"clients": [client]}).stdout == "no changes\n"
+    state = {"clients": [client | {"pools": {"archive": "r"}}]}
+    assert "client vm belongs to the orchestrator nova" in run_with_state(ctl, "diff", state, 12).stdout
+    assert "--yes" in run_with_state(ctl, "apply --force", state, 2).stderr
+    assert ctl.get_json("client show vm")["item"] == expected
+    run_with_state(ctl, "apply --yes", state)
+    assert ctl.get_json("client show vm")["item"]["pools"] == {"archive": "r"}
+
+
+def test_only_an_unused_pool_id_is_forced(ctl):
+    pool = {"name": "new", "pg_count": 8, "size": 3}
+    ctl.run_command("pool delete archive --confirm archive --yes")
+    assert "deleted pool" in run_with_state(ctl, "apply", {"pools": [pool | {"id": 2}]}, 4).stderr
+    assert "pool new: size 1" in run_with_state(ctl, "apply", {"pools": [pool | {"id": 7, "size": 1}]}, 4).stderr
+    run_with_state(ctl, "apply", {"pools": [pool | {"id": 7}]})
+    assert ctl.get_json("pool show new")["item"]["id"] == 7
+
+
+def test_flag_and_maintenance_of_one_host_end_independently(ctl):
+    def list_flags():
+        return [(item["scope"], item.get("maintenance", False)) for item in ctl.get_json("flag list")["items"]]
+
+    for host in ("host1", "host2"):
+        ctl.run_command(f"maintenance enter --host {host} --force")
+    assert export_state(ctl)["flags"] == STATE["flags"]
+    state = {"flags": [{"flag": "noout", "scope": "host:host2"}]}
+    run_with_state(ctl, "apply --prune --yes", state)
+    assert list_flags() == [("host:host1", True), ("host:host2", True)]
+    for host in ("host1", "host2"):
+        log_index = ctl.get_json(f"maintenance exit --host {host} --force")["log_index"]
+    assert list_flags() == [("host:host2", False)]
+    ctl.run_command(f"undo {log_index} --yes --force")
+    assert list_flags() == [("host:host2", True)]
+    ctl.run_command("maintenance exit --host host2 --force")
+    run_with_state(ctl, "diff --prune", state)

@@ -43,7 +43,8 @@ def list_flags(ctl):
         ("maintenance enter host:host0", "maintenance exit host:host0", 0),
         ("maintenance enter host:host1", "flag unset noout host:host1", 0),
         ("flag set noout host:host2", "maintenance enter host:host2", 0),
-        ("maintenance enter host:host3", "flag set noout host:host3", 2),
+        ("maintenance enter host:host3", "flag set noout host:host3", 0),
+        ("maintenance enter host:host4", "maintenance enter host:host4", 2),
     ],
 )
 def test_maintenance_is_restored(ctl, earlier_command, command, exit_code):

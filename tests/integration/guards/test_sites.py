@@ -113,7 +113,7 @@ def test_a_conversion_moves_pgs_only_while_the_pool_is_clean(ctl):
 def test_pinned_overrides_are_named_survive_a_drain_and_are_released_by_the_balancer(ctl):
     ctl.run_command(f"pool create volumes --pg-count {PG_COUNT} --size 3 --failure-domain site")
     pin = {"type": "override.set", "pool": "volumes", "daemons": [0, 1, 2], "pinned": True}
-    ctl.cluster.apply_command({"type": "batch", "commands": [pin | {"pg": pg} for pg in (1, 2, 3, 7)]})
+    ctl.cluster.apply_command({"type": "batch", "force": True, "commands": [pin | {"pg": pg} for pg in (1, 2, 3, 7)]})
     wait_until(lambda: any(text.endswith(": 1-3, 7") for text in list_warnings(ctl, "pinned_pgs_break_rule")), "names")
     ctl.run_command("daemon drain 0 --step 5 --yes")
     assert [list_placements(ctl, "volumes")[pg][1:] for pg in (1, 2, 3, 7)] == [[1, 2]] * 4

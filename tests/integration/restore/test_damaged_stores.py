@@ -5,8 +5,7 @@ import shutil
 
 import pytest
 
-from harness import wait_until
-from harness.replica_connection import read_replica_status, wait_for_warning
+from harness.replica_connection import wait_for_warning
 from harness.restores import erase_member, restore_cluster, run_restore, save_backup, wait_for_stored_epoch
 from integration.restore.support import FENCE, copy_directory, list_items, write_cache
 

@@ -137,6 +137,26 @@ TEST_F(DaemonTest, FlagsApplyWithinTheirScope) {
   EXPECT_EQ(apply_text(R"({"type": "flag.unset", "flag": "pause", "scope": "cluster"})"), "not_found flag");
 }
 
+TEST_F(DaemonTest, FlagAndMaintenanceEachRemoveOnlyTheirOwnNoout) {
+  const json set = R"({"type": "flag.set", "flag": "noout", "scope": "rack:rack-0"})"_json;
+  const json unset = R"({"type": "flag.unset", "flag": "noout", "scope": "rack:rack-0"})"_json;
+  const json enter = R"({"type": "maintenance.enter", "scope": "rack:rack-0", "force": true})"_json;
+  const json exit = R"({"type": "maintenance.exit", "scope": "rack:rack-0"})"_json;
+  ASSERT_EQ(fail_daemon(0), "applied");
+  for (const auto& [first, second] : {std::pair(set, enter), std::pair(enter, set)}) {
+    for (const auto& [removal, last_removal] : {std::pair(exit, unset), std::pair(unset, exit)}) {
+      for (const json& command : {first, second, first, removal}) map.apply_valid_command(command);
+      EXPECT_EQ(mark_out_automatically(0), "blocked_by_flag id");
+      EXPECT_EQ(map.run_query("/v1/flags")["items"][0].contains("maintenance"), removal == unset);
+      if (removal == exit) {
+        EXPECT_EQ(apply_json(exit), "not_found scope");
+      }
+      map.apply_valid_command(last_removal);
+      EXPECT_EQ(map.run_query("/v1/flags")["items"], json::array());
+    }
+  }
+}
+
 TEST_F(DaemonTest, RecentDownCountCountsFailuresLessThanTenMinutesApart) {
   const auto count_after_failure = [this](int64_t delay_ms, const char* reason) {
     map.timestamp_ms += delay_ms;

@@ -234,13 +234,15 @@ TEST_F(GuardTest, OnlyTheIdOfALostPoolIsReusedWithoutForce) {
     return json{{"type", "pool.create"}, {"name", fmt::format("p{}", id)}, {"pg_count", 1}, {"size", 3}, {"id", id}};
   };
   EXPECT_EQ(apply_json(make_pool(1)), "already_exists id");
-  EXPECT_EQ(apply_json(make_pool(10'003)), "failed_precondition id");
+  EXPECT_EQ(apply_json(make_pool(3)), "unsafe_change id");
+  EXPECT_EQ(apply_json(add_fields(make_pool(10'003), {{"force", true}})), "failed_precondition id");
   const json deletion = R"({"type": "pool.delete", "name": "archive", "confirm": "archive"})"_json;
   map.apply_valid_command(deletion);
   expect_force_required(make_pool(2), "id");
   map.apply_valid_command(add_fields(deletion, {{"name", "p2"}, {"confirm", "p2"}}));
   map.records.put_record(std::string(map::kLostPoolIdsPrefix) + map::format_key_number(2), map::format_key_number(2));
   EXPECT_EQ(apply_json(make_pool(2)), "applied");
+  expect_force_required(make_pool(9), "id");
 }
 
 TEST_F(GuardTest, KeyOfSmallOrderIsRefusedAndAuthenticatesNoOne) {

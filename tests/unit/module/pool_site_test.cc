@@ -111,7 +111,8 @@ TEST_F(PoolSiteTest, APoolFromAnotherSystemKeepsItsIdItsHashAndItsPinnedPgs) {
   EXPECT_EQ(create_pool(R"("size": 3, "id": 20000)"), "failed_precondition id");
   EXPECT_EQ(create_pool(R"("size": 3, "object_hash": "rjenkins", "placement_version": 1)"),
             "failed_precondition object_hash");
-  ASSERT_EQ(create_pool(R"("size": 3, "id": 8, "object_hash": "rjenkins", "device_class": "hdd")"), "applied");
+  ASSERT_EQ(create_pool(R"("size": 3, "id": 8, "object_hash": "rjenkins", "device_class": "hdd", "force": true)"),
+            "applied");
   EXPECT_THAT(get_item("/v1/pools/new"),
               has_members(R"({"id": 8, "object_hash": "rjenkins", "placement_version": 2})"));
   EXPECT_EQ(map.run_query("/v1/placement?pool=new&object=a")["pg"], 0x4818 % 64);
@@ -119,8 +120,17 @@ TEST_F(PoolSiteTest, APoolFromAnotherSystemKeepsItsIdItsHashAndItsPinnedPgs) {
   EXPECT_EQ(apply_json(pin), "failed_precondition pinned");
   pin["pool"] = "new";
   const int pg_count = get_item("/v1/daemons/1")["pg_count"];
-  EXPECT_EQ(apply_json(pin), "applied");
+  expect_force_required(pin, "daemons");
   EXPECT_EQ(get_item("/v1/daemons/1")["pg_count"], pg_count + 1);
+  // Only a PG whose pin breaks the rule already needs no force.
+  const auto apply_pin = [&](uint32_t pg, const json& daemons) {
+    pin.update({{"pg", pg}, {"daemons", daemons}});
+    return apply_json(pin);
+  };
+  EXPECT_EQ(apply_pin(1, {1, 0, 2}), "applied");
+  EXPECT_EQ(apply_pin(1, {0, 1, 2}), "applied");
+  EXPECT_EQ(apply_pin(2, list_placements("new")[2]), "applied");
+  EXPECT_EQ(apply_pin(2, {0, 1, 2}), "unsafe_change daemons");
   EXPECT_EQ(apply_json(make_command("pool.update", "new", R"("failure_domain": "site")")), "applied");
   EXPECT_EQ(list_placements("new")[1], json({0, 1, 2}));
   // The guards must count on the pool's copy on daemon 1, which is an ssd.

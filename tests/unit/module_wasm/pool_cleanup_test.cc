@@ -70,6 +70,13 @@ TEST_P(PoolCleanupTest, NoCommandFailsBecauseOfTheNumberOfOverrides) {
     apply_with_cleanup(map, body);
     EXPECT_EQ(count_records(map, map::kOverridePrefix), remaining_count) << body;
   }
+  // Daemon 0 is in a tenth of the overrides.
+  for (const char* fields : {R"("daemon.mark_out")", R"("daemon.remove")", R"("daemon.update", "device_class": "ssd")",
+                             R"("daemon.update", "host": "host-1", "rack": "rack-1")"}) {
+    SandboxedMap map(initial_map);
+    const std::string body = fmt::format(R"({{"id": 0, "force": true, "type": {}}})", fields);
+    EXPECT_EQ(describe_result(map.apply_command(make_command(body))), "applied") << body;
+  }
 }
 
 TEST_P(PoolCleanupTest, ADeletionDoesNotFailBecauseOfTheNumberOfGrants) {
