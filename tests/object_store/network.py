@@ -50,6 +50,7 @@ class DataNetwork:
         self.is_held = lambda request: False
         self.is_acknowledged_and_dropped = lambda request: False
         self.alter_response = lambda request, response: None
+        self.hello_delay_s = 0
         self.replace_daemon_proof = lambda proof, channel_binding: proof
 
     def isolate_daemons(self, daemon_ids):
@@ -90,6 +91,7 @@ class DataNetwork:
                 stack.callback(transport.abort)
                 caller_binding = get_channel_binding()
             hello = json.loads(await reader.readuntil())
+            await asyncio.sleep(self.hello_delay_s)
             hello["proof"] = list(self._sign_proof(bytes(hello["proof"]), daemon_binding))
             response = await _call_daemon(*daemon, json.dumps(hello).encode() + b"\n")
             if "result" in response:

@@ -2,10 +2,12 @@
 
 import contextlib
 import itertools
+import json
 import math
 import os
 import random
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -55,8 +57,7 @@ class Daemon:
     def start(self):
         command = [self.store.program_directory / "object-store-daemon", self.config_file]
         command += [self.key_file or self.store.key_file, self.directory, str(self.id), f"127.0.0.1:{self.port}"]
-        # The proxy needs TLS, which the programs of release 0.5 lack.
-        if self.store.program_directory == BINARY_DIRECTORY:
+        if self.store.uses_tls():  # The proxy needs that.
             command.append(f"127.0.0.1:{self.port + 1}")
         with self.log_file.open("ab") as log:
             environment = self.agent.make_environment() if self.agent else os.environ
@@ -80,14 +81,23 @@ class Daemon:
 
     def send_request(self, prover="client/vm", instance_id="outdated", private_key=None, **fields):
         """Asks this daemon, as a client with an outdated map would. Returns the response, or {} after a timeout."""
+        request = {"epoch": 0, "pool_id": self.store.pool_id} | fields
         try:
+            if not self.store.uses_tls():
+                return self._send_plain_request(request | {"instance_id": instance_id})
             with Connection(self.port, timeout_s=2) as connection:
                 response = connection.send_hello(self.make_proof(connection, prover, instance_id, private_key))
                 if "result" not in response:
                     return response
-                return connection.send_request(**{"epoch": 0, "pool_id": self.store.pool_id} | fields)
+                return connection.send_request(**request)
         except OSError:
             return {}
+
+    def _send_plain_request(self, request):
+        credentials = {"client_name": "vm", "public_key": self.store.public_key}
+        with socket.create_connection(("127.0.0.1", self.port), timeout=2) as connection:
+            connection.sendall(json.dumps(request | credentials).encode() + b"\n")
+            return json.loads(connection.makefile().readline() or "{}")
 
     def write_object(self, name, instance_id):
         number = next(self.store.value_numbers)
@@ -181,6 +191,10 @@ class Store(contextlib.ExitStack):
         for name in self.names:
             self.client.write_object(name)
         return self
+
+    def uses_tls(self):
+        """False for the programs of release 0.5."""
+        return self.program_directory == BINARY_DIRECTORY
 
     def apply_command(self, command_type, **fields):
         """Returns the epoch."""

@@ -51,3 +51,17 @@ def test_daemon_has_one_heartbeat_in_flight_to_a_slow_peer(store):
     )
     wait_until(lambda: len(requests) >= 3, "three heartbeats")
     assert requests[2]["release_time"] - requests[0]["release_time"] >= 2 * RESPONSE_DELAY_S
+
+
+def test_daemon_completes_a_handshake_that_outlasts_the_timeout_of_a_heartbeat(store):
+    previous_instance_id = store.get_json("/v1/daemons/1")["item"]["instance_id"]
+    store.daemons[1].kill()
+    store.network.hello_delay_s = RESPONSE_DELAY_S
+    store.start_daemons()
+    senders = set()
+    store.network.alter_response = lambda request, _: senders.add(request.get("instance_id"))
+
+    def has_sent_heartbeat():
+        return store.get_json("/v1/daemons/1")["item"]["instance_id"] in senders - {previous_instance_id}
+
+    wait_until(has_sent_heartbeat, "a heartbeat of the new process")

@@ -1,14 +1,13 @@
 """Peering waits for the disk of a replaced or removed daemon until an operator gives it up."""
 
-import os
 import shutil
-from pathlib import Path
 
 import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import is_reached_within
+from harness.releases import RELEASE_DIRECTORY, requires_release
 from object_store.store import POOL_NAME, SETTINGS, Store
 
 NAME = "object0"
@@ -103,10 +102,9 @@ def test_disk_is_released_once_its_pg_has_peered_without_it(store):
     assert store.client.read_object(NAME) == value
 
 
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
-def test_daemons_of_release_0_5_are_not_told_of_a_removal_that_they_would_take_for_a_loss(create_cluster, monkeypatch):
-    monkeypatch.setattr("object_store.store.BINARY_DIRECTORY", Path(os.environ["CLUSTERMAP_RELEASE_DIRECTORY"]) / "bin")
-    with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
+@requires_release
+def test_daemons_of_release_0_5_are_not_told_of_a_removal_that_they_would_take_for_a_loss(create_cluster):
+    with Store(create_cluster(member_count=1, settings=SETTINGS), RELEASE_DIRECTORY / "bin") as store:
         store.start(pg_count=1, flags=["nodown"])
         ctl = Clustermapctl(store.cluster)
         assert "without the feature" in ctl.run_command("feature require tombstones --force", 4).stderr

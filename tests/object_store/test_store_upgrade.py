@@ -1,6 +1,6 @@
 """The store of release 0.5, whose connections are not authenticated, on a cluster of this release."""
 
-from harness import BINARY_DIRECTORY
+from harness import BINARY_DIRECTORY, wait_until
 from harness.releases import RELEASE_DIRECTORY, requires_release
 from object_store.fencing_support import mark_daemons
 from object_store.store import POOL_NAME, SETTINGS, Client, Store
@@ -14,7 +14,8 @@ def test_store_of_the_previous_release_serves_and_keeps_its_objects_across_its_u
         attachment |= {"client": "vm", "access": "rw"}
         error = store.cluster.members[0].send_command(attachment).json["error"]
         assert "booted without the feature namespaces" in error["message"]
-        store.client.write_object(store.names[0])
+        value = store.client.write_object(store.names[0])
+        assert wait_until(lambda: store.list_results(type="get", name=store.names[0]), "a read") == [{"value": value}]
 
         store.client.process.expect_clean_exit()
         for daemon in store.daemons:
