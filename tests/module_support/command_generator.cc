@@ -73,7 +73,12 @@ class FieldRandomizer {
   }
 
   void align_dependent_fields(json& body) {
-    if (body.contains("key")) body["scope"] = draw_element({"cluster", "pool:volumes", "host:host-2", "daemon:3"});
+    if (body.contains("key")) {
+      body["scope"] = draw_element({"cluster", "pool:volumes", "host:host-2", "daemon:3", "rack:rack-1", "rack:rack-6",
+                                    "site:site-1", "device_class:tape"});
+    }
+    if (body["type"] == "snapshot.remove") body["id"] = 1 + draw_index(5);
+    if (body["type"] == "snapshot.purge") body["through_version"] = draw_element({0, 100, 300});
     if (body["type"].get<std::string>().starts_with("maintenance.") && body["scope"] == "cluster")
       body["scope"] = "rack:rack-2";
     if (body.contains("sites") && body["copies_per_site"] == 3) body.erase("sites");
