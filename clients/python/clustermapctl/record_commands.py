@@ -78,6 +78,18 @@ def _write_record(kind: str, target: Any, current: Any) -> Iterator[dict[str, An
         yield {"type": "client.assign" if assignment else "client.unassign"} | identity | assignment
 
 
+def _write_attachments(target: Any, current: Any) -> Iterator[dict[str, Any]]:
+    """A changed attachment is detached first, so that a batch can put every detachment before every attachment."""
+    target_grants, current_grants = target.get("namespaces", []), (current or {}).get("namespaces", [])
+    for grant in current_grants:
+        if grant not in target_grants:
+            identity = {"pool": grant["pool"], "namespace": grant["namespace"], "client": target["name"]}
+            yield {"type": "namespace.detach"} | identity
+    for grant in target_grants:
+        if grant not in current_grants:
+            yield {"type": "namespace.attach", "client": target["name"]} | grant
+
+
 def _is_maintenance(flag: Any) -> bool:
     return flag is not None and bool(flag.get("maintenance"))
 
@@ -108,6 +120,8 @@ def plan_write(kind: str, target: Any, current: Any, is_host_moved: bool = False
         return [{"type": "rack.move", "rack": target["rack"], "site": target["site"]}]
     if kind == "flag":
         return plan_flag(target, current)
+    if kind == "client":
+        return [*_write_record(kind, target, current), *_write_attachments(target, current)]
     if kind == "pool" and current is not None:
         return list(_update_pool(target, current))
     if kind == "daemon" and current is not None:

@@ -77,6 +77,8 @@ def list_targets(commands: list[Any] | None) -> set[str]:
         kind = command["type"].partition(".")[0]
         targets |= {format_record_name(kind, command)} if kind in RECORD_KINDS else set()
         targets |= {format_record_name("rack", command)} if {"rack", "site"} <= command.keys() else set()
+        # An attachment is reverted as a part of its client's record.
+        targets |= {format_record_name("client", {"name": command["client"]})} if kind == "namespace" else set()
         targets |= _AFFECTED_KINDS.get(command["type"], set())
     return targets
 
@@ -250,5 +252,6 @@ def plan_undo(client: Client, log_index: int) -> UndoPlan:
     plan += [command for order, inversion in inversions if order for command in inversion]
     if not plan:
         raise UsageError(f"command {log_index} changed no record that a command can restore")
-    # The other commands use the current names of the pools.
-    return UndoPlan(sorted(plan, key=lambda command: "new_name" in command), changes)
+    # A writer is attached after the detachment of the other. The other commands use the current names of the pools.
+    plan.sort(key=lambda command: ("new_name" in command, command["type"] == "namespace.attach"))
+    return UndoPlan(plan, changes)

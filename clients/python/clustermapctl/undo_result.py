@@ -21,6 +21,9 @@ _IGNORED_FIELDS = set(
 def _normalize_item(item: Any, new_pool_names: dict[str, str]) -> dict[str, Any]:
     fields = {name: value for name, value in (item or {}).items() if name not in _IGNORED_FIELDS}
     grants = {new_pool_names.get(name, name): access for name, access in fields.get("pools", {}).items()}
+    fields["namespaces"] = [
+        grant | {"pool": new_pool_names.get(grant["pool"], grant["pool"])} for grant in fields.get("namespaces", [])
+    ]
     return fields | {"existence": item is not None, "pools": grants, "expires_at_ms": bool(fields.get("expires_at_ms"))}
 
 

@@ -142,6 +142,31 @@ def test_python_daemon_authorizes_and_decodes_namespaces(shared_cluster):
         assert decoded["python"].attachments == (records.Attachment("python-vm", "r", False),)
 
 
+def test_undo_reverts_a_handover_and_a_revocation_but_not_after_a_later_handover(shared_cluster):
+    ctl = Clustermapctl(shared_cluster)
+
+    def run_in_own_epoch(arguments):
+        get_attachments(shared_cluster, "undone")  # The read waits for the seal.
+        log_index = ctl.get_json(arguments)["log_index"]
+        get_attachments(shared_cluster, "undone")
+        return log_index
+
+    for name in ("undo-a", "undo-b", "undo-c"):
+        ctl.run_command(f"client grant {name} --no-pools --public-key {PUBLIC_KEY}")
+    ctl.run_command("namespace attach volumes undone undo-b rw --exclusive")
+    assert "undo-b" in ctl.run_command("namespace attach volumes undone undo-a rw", exit_code=4).stderr
+    for arguments in ("namespace hand-over volumes undone undo-b undo-a --wait", "client revoke undo-b --yes"):
+        run_in_own_epoch(f"undo {run_in_own_epoch(arguments)} --yes")
+        assert get_attachments(shared_cluster, "undone") == {"undo-b": "rw"}
+    row = ctl.run_command("namespace list --client undo-b").stdout.splitlines()[1]
+    assert row.split()[:4] == ["volumes", "undone", "yes", "undo-b=rw"]
+
+    log_index = run_in_own_epoch("namespace hand-over volumes undone undo-b undo-a")
+    ctl.run_command("namespace hand-over volumes undone undo-a undo-c")
+    assert ctl.get_json(f"undo {log_index} --yes", exit_code=4)["error"]["code"] == "version_mismatch"
+    assert get_attachments(shared_cluster, "undone") == {"undo-c": "rw"}
+
+
 def test_applying_an_old_export_changes_no_attachment(shared_cluster):
     ctl = Clustermapctl(shared_cluster)
     commands = [make_grant("state-a"), make_grant("state-b"), make_attachment("state", "state-a")]
