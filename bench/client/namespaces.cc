@@ -19,6 +19,7 @@ using namespace clustermap;
 constexpr uint32_t kClientCount = 250'000;
 constexpr uint32_t kFenceCount = 10'000;
 constexpr uint32_t kRequestCount = 2'000'000;
+constexpr uint32_t kGroupSize = 500;
 constexpr PoolId kPoolId = 1;
 constexpr uint8_t kReadWrite = map::kReadAccess | map::kWriteAccess;
 
@@ -56,18 +57,21 @@ Vm add_vm(test::EpochBuilder& builder, std::mt19937_64& random, uint32_t index) 
   return vm;
 }
 
-// `make_request` returns the credentials and the namespace of a write.
+// `make_request` returns the credentials and the namespace of a write. The requests are made in small groups, so that
+// they are in the CPU's cache, like those that a daemon has just received. The map's records are not.
 void measure_requests(const ClusterMap& map, std::string_view name, AccessDecision expected, const auto& make_request) {
-  std::vector<std::pair<ClientCredentials, std::string>> requests;
-  requests.reserve(kRequestCount);
-  while (requests.size() < kRequestCount) requests.push_back(make_request());
-  const std::clock_t start_time = std::clock();
-  for (const auto& [credentials, volume] : requests) {
-    if (map.authorize_namespace(credentials, kPoolId, volume, Access::kWrite) != expected)
-      throw std::runtime_error(fmt::format("unexpected decision for client {}", credentials.name));
+  std::vector<std::pair<ClientCredentials, std::string>> requests(kGroupSize);
+  std::clock_t total_time = 0;
+  for (uint32_t count = 0; count < kRequestCount; count += kGroupSize) {
+    std::ranges::generate(requests, make_request);
+    const std::clock_t start_time = std::clock();
+    for (const auto& [credentials, volume] : requests) {
+      if (map.authorize_namespace(credentials, kPoolId, volume, Access::kWrite) != expected)
+        throw std::runtime_error(fmt::format("unexpected decision for client {}", credentials.name));
+    }
+    total_time += std::clock() - start_time;
   }
-  fmt::print("requests={} mean_us={:.2f}\n", name,
-             static_cast<double>(std::clock() - start_time) * 1e6 / CLOCKS_PER_SEC / kRequestCount);
+  fmt::print("requests={} mean_us={:.2f}\n", name, static_cast<double>(total_time) * 1e6 / CLOCKS_PER_SEC / kRequestCount);
 }
 
 }  // namespace

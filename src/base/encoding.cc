@@ -45,6 +45,13 @@ std::optional<std::string> decode_digits(std::string_view text, const Radix& rad
   char* output = bytes.data();
   uint32_t bits = 0;
   unsigned bit_count = 0;
+  // Each authorization decodes a key, so the whole groups of base64 have a loop without a carry.
+  for (; radix.digit_bits == 6 && text.size() >= 4; text.remove_prefix(4)) {
+    const auto get_value = [&](size_t index) -> uint32_t { return radix.values[static_cast<uint8_t>(text[index])]; };
+    if ((get_value(0) | get_value(1) | get_value(2) | get_value(3)) == kInvalidDigit) return std::nullopt;
+    const uint32_t group = get_value(0) << 18 | get_value(1) << 12 | get_value(2) << 6 | get_value(3);
+    for (const unsigned shift : {16U, 8U, 0U}) *output++ = static_cast<char>(group >> shift);
+  }
   for (const char digit : text) {
     const uint8_t value = radix.values[static_cast<uint8_t>(digit)];
     if (value == kInvalidDigit) return std::nullopt;

@@ -46,9 +46,9 @@ bool is_valid_name(std::string_view text) {
 std::string join_parts(std::initializer_list<std::string_view> parts) {
   size_t size = 0;
   for (const std::string_view part : parts) size += part.size();
-  std::string key;
-  key.reserve(size);
-  for (const std::string_view part : parts) key += part;
+  std::string key(size, '\0');
+  char* output = key.data();
+  for (const std::string_view part : parts) output += part.copy(output, part.size());
   return key;
 }
 

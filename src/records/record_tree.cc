@@ -9,6 +9,7 @@ namespace clustermap::record_tree {
 namespace {
 
 constexpr size_t kCacheLineBytes = 64;
+constexpr size_t kMaxPrefetchedRecordBytes = 16 * kCacheLineBytes;
 
 size_t get_node_size(bool is_leaf) { return is_leaf ? offsetof(Node, children) : sizeof(Node); }
 
@@ -152,7 +153,13 @@ const Record* find_record(const Segment& segment, SegmentOffset root, std::strin
   const Node* node = &load_node(segment, root);
   while (!node->is_leaf) node = &load_node(segment, node->children[find_child_index(segment, *node, key)]);
   const Position position = search_node(segment, *node, key);
-  return position.is_match ? segment.get_object<Record>(node->records[position.index]) : nullptr;
+  if (!position.is_match) return nullptr;
+  // The caller verifies the value by following its offsets, which would miss the cache a line at a time.
+  const Record* record = segment.get_object<Record>(node->records[position.index]);
+  const size_t prefetched_size = std::min(record->get_size(), kMaxPrefetchedRecordBytes);
+  for (size_t offset = 3 * kCacheLineBytes; offset < prefetched_size + kCacheLineBytes; offset += kCacheLineBytes)
+    __builtin_prefetch(reinterpret_cast<const char*>(record) + std::min(offset, prefetched_size - 1));
+  return record;
 }
 
 void prefetch_paths(std::span<Search> searches) {

@@ -24,7 +24,7 @@ class RangeCodecTest : public testing::Test {
   RangeCodecTest() {
     pb::EpochDelta delta;
     for (const auto& [key, value] : kept_records) add_write(*delta.mutable_writes(), key, value);
-    for (const char* key : {"a/client/vm", "a/client/vm10", "a/block/instance/vm/1", "a/block/instance/vm10/1"})
+    for (const char* key : {"a/client/vm", "a/client/vm10", "a/block/instance/vm/1", "a/block/instance/vm10/1", "a/namespace/1/vm1"})
       add_write(*delta.mutable_writes(), key, "other");
     test::seal_epoch(whole_map, delta);
     filtered_map = whole_map;
@@ -56,7 +56,7 @@ class RangeCodecTest : public testing::Test {
 
   const Records kept_records{{"a/block/instance/vm1/1", "x"}, {"a/block/ip/10.0.0.1", "x"}, {"a/client/vm1", "x"},
                              {"a/generation", "x"},           {"p/pool/1", "aaaabbbbcc"},   {"t/daemon/1", "x"}};
-  const InterestPtr interest = std::make_shared<const Interest>(std::vector<std::string>{"vm1", "absent"});
+  const InterestPtr interest = std::make_shared<const Interest>(std::vector<std::string>{"vm1", "absent", ""});
   EpochState whole_map;
   EpochState filtered_map;
 };
