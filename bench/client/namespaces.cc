@@ -71,7 +71,8 @@ void measure_requests(const ClusterMap& map, std::string_view name, AccessDecisi
     }
     total_time += std::clock() - start_time;
   }
-  fmt::print("requests={} mean_us={:.2f}\n", name, static_cast<double>(total_time) * 1e6 / CLOCKS_PER_SEC / kRequestCount);
+  fmt::print("requests={} mean_us={:.2f}\n", name,
+             static_cast<double>(total_time) * 1e6 / CLOCKS_PER_SEC / kRequestCount);
 }
 
 }  // namespace

@@ -102,6 +102,9 @@ bool has_small_order(std::string_view public_key) {
       "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",  // p + 1, which decodes as 1.
   };
   if (public_key.size() != kPublicKeySize) return false;
+  // The second byte of each coordinate. This decides 98% of the keys without an allocation.
+  constexpr std::string_view kSecondBytes("\x00\xe8\x17\xff", 4);
+  if (kSecondBytes.find(public_key[1]) == std::string_view::npos) return false;
   std::string coordinate(public_key);
   coordinate.back() &= 0x7f;  // The highest bit is the sign of x.
   return std::ranges::count(kCoordinates, encode_hex(coordinate)) > 0;

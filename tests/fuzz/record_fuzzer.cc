@@ -2,6 +2,7 @@
 #include "fuzz/fuzz_support.h"
 #include "map/access.h"
 #include "map/keys.h"
+#include "map/namespaces.h"
 #include "map/record_codec.h"
 #include "map/record_json.h"
 #include "module/indexes.h"
@@ -17,6 +18,8 @@ const TestMap& get_valid_map() {
   static const TestMap valid_map = [] {
     TestMap map = make_small_map();
     map.apply_valid_command(make_batch(R"([{"type": "blocklist.add", "client": "vm-0", "instance_id": "a1"},
+                                           {"type": "namespace.attach", "pool": "volumes", "namespace": "disk",
+                                            "client": "vm-0", "access": "r", "exclusive": true},
                                            {"type": "flag.set", "flag": "noout", "scope": "rack:rack-1"},
                                            {"type": "relay.add", "name": "relay-1", "address": "relay:1"}])"_json));
     fb::MemberT member;
@@ -35,6 +38,7 @@ const std::string& select_key(uint8_t selector) {
                                                 map::make_pool_key(2),
                                                 map::make_override_key(1, 0),
                                                 map::make_client_key("vm-0"),
+                                                map::make_namespace_key(1, "disk"),
                                                 map::make_instance_blocklist_key("vm-0", "a1"),
                                                 map::make_flag_key("noout", "rack:rack-1"),
                                                 map::make_relay_key("relay-1"),
@@ -60,7 +64,7 @@ void test_input(std::string_view input) {
   map::write_change(writer, map.records, key, map.records.find_record(key));
   require_condition(json::accept(writer.get_text()));
   if (const auto* client = map::find_decoded<fb::Client>(map.records, map::make_client_key("vm-0"))) {
-    map::get_pool_access(*client, 1);
+    map::has_namespace_access(map.records, *client, "1", 1, "disk", map::kWriteAccess);
     map::admits_instance(*client, "1");
   }
   map::is_client_key(map.records, "vm-0", "1", std::string(map::kPublicKeySize, 'k'));

@@ -24,7 +24,8 @@ class RangeCodecTest : public testing::Test {
   RangeCodecTest() {
     pb::EpochDelta delta;
     for (const auto& [key, value] : kept_records) add_write(*delta.mutable_writes(), key, value);
-    for (const char* key : {"a/client/vm", "a/client/vm10", "a/block/instance/vm/1", "a/block/instance/vm10/1", "a/namespace/1/vm1"})
+    for (const char* key :
+         {"a/client/vm", "a/client/vm10", "a/block/instance/vm/1", "a/block/instance/vm10/1", "a/namespace/1/vm1"})
       add_write(*delta.mutable_writes(), key, "other");
     test::seal_epoch(whole_map, delta);
     filtered_map = whole_map;
