@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from controller.capacity import time_guard
 from controller.storage_reads import StorageReaders
 from harness import Cluster
 from harness.cluster import BINARY_DIRECTORY, Member
@@ -49,6 +50,9 @@ SCENARIOS = {
     "region-with-witness": Scenario(40_000, 1_310_720, range(27_200, 31_200)),
     "site": Scenario(10_000, 327_680, range(0, 3_400)),
     "site-with-leader": Scenario(10_000, 327_680, range(0, 3_400), kills_leader=True),
+    # Without a failure, the daemons keep reporting while capacity.py changes the placement.
+    "capacity-reference": Scenario(4_000, 131_072, range(0)),
+    "capacity-region": Scenario(40_000, 1_310_720, range(0)),
 }
 
 
@@ -109,6 +113,11 @@ def run_scenario(cluster: Cluster, scenario: Scenario, timeout_s: int, reader_co
             read_rows += readers.take_table_rows(stage)
             if stage == "status" and scenario.kills_leader:
                 leader.kill()
+            elif stage == "status" and not scenario.failed_ids:
+                stop_event.set()
+                stack.callback(mock.terminate)
+                time_guard(follower, scenario.daemon_count)
+                break
             elif stage == "failure" and scenario.marks_out:
                 apply_batches(cluster, ({"type": "daemon.mark_out", "id": i} for i in scenario.failed_ids), force=True)
             elif stage in ("failure", "peering"):

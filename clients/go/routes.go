@@ -135,6 +135,12 @@ func (client *Client) ListRacks(ctx context.Context, query ListRacksQuery) (*Lis
 	return readJSON[ListRacksResponse](ctx, client, "/v1/racks", query)
 }
 
+// ListCapacityThresholds sends GET /v1/capacity-thresholds. List the capacity thresholds, as one item if any has
+// been set.
+func (client *Client) ListCapacityThresholds(ctx context.Context, query ListCapacityThresholdsQuery) (*ListCapacityThresholdsResponse, error) {
+	return readJSON[ListCapacityThresholdsResponse](ctx, client, "/v1/capacity-thresholds", query)
+}
+
 // ListLocationFences sends GET /v1/location-fences. List the fences of hosts and sites.
 func (client *Client) ListLocationFences(ctx context.Context, query ListLocationFencesQuery) (*ListLocationFencesResponse, error) {
 	return readJSON[ListLocationFencesResponse](ctx, client, "/v1/location-fences", query)

@@ -298,6 +298,47 @@ type Budget struct {
 	MaxBytes   int64  `json:"max_bytes"`
 }
 
+// Return the thresholds for the usage of a daemon's capacity to their defaults. Needs the role operator.
+type CapacityThresholdReset struct {
+	IfVersion *int64 `json:"if_version,omitempty"`
+	Force     *bool  `json:"force,omitempty"`
+}
+
+func (CapacityThresholdReset) isCommand() {}
+
+func (command CapacityThresholdReset) MarshalJSON() ([]byte, error) {
+	type fields CapacityThresholdReset
+	return encodeCommand("capacity_threshold.reset", fields(command))
+}
+
+// Change the thresholds for the usage of a daemon's capacity. An omitted one keeps its value. `full_percent`
+// must be the highest. Needs the role operator.
+type CapacityThresholdSet struct {
+	// Health warns from this usage on (default: 85).
+	NearlyFullPercent *int64 `json:"nearly_full_percent,omitempty"`
+	// No change of placement may fill a daemon beyond this (default: 90).
+	MoveLimitPercent *int64 `json:"move_limit_percent,omitempty"`
+	// A daemon is flagged `full` from this usage on (default: 95).
+	FullPercent *int64 `json:"full_percent,omitempty"`
+	IfVersion   *int64 `json:"if_version,omitempty"`
+	Force       *bool  `json:"force,omitempty"`
+}
+
+func (CapacityThresholdSet) isCommand() {}
+
+func (command CapacityThresholdSet) MarshalJSON() ([]byte, error) {
+	type fields CapacityThresholdSet
+	return encodeCommand("capacity_threshold.set", fields(command))
+}
+
+type CapacityThresholds struct {
+	NearlyFullPercent int64 `json:"nearly_full_percent"`
+	MoveLimitPercent  int64 `json:"move_limit_percent"`
+	FullPercent       int64 `json:"full_percent"`
+	// The `log_index` of the record's last write.
+	Version int64 `json:"version"`
+}
+
 type Change struct {
 	Key  string `json:"key"`
 	Kind string `json:"kind"`
@@ -1417,6 +1458,24 @@ type ListBlocklistResponse struct {
 	Stale      bool             `json:"stale"`
 	NextCursor *string          `json:"next_cursor"`
 	Items      []BlocklistEntry `json:"items"`
+}
+
+type ListCapacityThresholdsQuery struct {
+	Limit *int64 `json:"limit,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor *string `json:"cursor,omitempty"`
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
+type ListCapacityThresholdsResponse struct {
+	Epoch      int64                `json:"epoch"`
+	Hash       string               `json:"hash"`
+	Stale      bool                 `json:"stale"`
+	NextCursor *string              `json:"next_cursor"`
+	Items      []CapacityThresholds `json:"items"`
 }
 
 type ListCheckpointsQuery struct {

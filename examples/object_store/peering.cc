@@ -329,8 +329,10 @@ std::vector<DaemonId> Peering::list_complete_copies() const {
 
 // Returns `up` if all of it is nearly current. Otherwise other daemons that are current stand in.
 std::vector<DaemonId> Peering::choose_acting_set() const {
-  const auto is_current = [this](DaemonId id) {
-    return copies_.contains(id) && list_outdated_objects(id).size() <= kMaxRecoveredObjectCount;
+  // The copies of one interval may differ in a write that was not acknowledged.
+  const size_t max_object_count = pg_.has_flag("norecover") ? 1 : kMaxRecoveredObjectCount;
+  const auto is_current = [&](DaemonId id) {
+    return copies_.contains(id) && list_outdated_objects(id).size() <= max_object_count;
   };
   std::vector<DaemonId> up_ids = list_ids(pg_.mapping.up);
   if (up_ids.size() >= pg_.pool.min_size && std::ranges::all_of(up_ids, is_current)) return up_ids;

@@ -33,6 +33,15 @@ class PgConnection {
   // Calls then fail at their next timeout.
   void end_interval() { has_interval_ended_ = true; }
 
+  // Whether the newest map has `flag` for a daemon that serves the PG, or to which it belongs.
+  bool has_flag(std::string_view flag) const {
+    const auto is_flagged = [&, newest_map = client.get_map()](DaemonId daemon_id) {
+      return newest_map.has_daemon_flag(flag, daemon_id);
+    };
+    return std::ranges::any_of(list_ids(mapping.up), is_flagged) ||
+           std::ranges::any_of(list_ids(mapping.acting), is_flagged);
+  }
+
   // Throws if the daemon does not answer or refuses.
   Json call_copy(DaemonId daemon_id, Json request) {
     request.update({{"sender_id", *mapping.primary},

@@ -141,6 +141,12 @@ void PrimaryPg::advance_started_epoch() {
 
 // Clients are served meanwhile. Their writes follow through the queues until the map has dropped the acting set.
 void PrimaryPg::backfill_copies() {
+  const auto check_flags = [this] {
+    for (const std::string flag : {"nobackfill", "norecover"}) {
+      if (pg_.has_flag(flag)) throw std::runtime_error("the flag " + flag + " is set");
+    }
+  };
+  check_flags();
   std::vector<DaemonId> target_ids = list_ids(pg_.mapping.up);
   for (const DaemonId id : list_ids(pg_.mapping.acting)) std::erase(target_ids, id);
   for (const DaemonId id : target_ids) {
@@ -152,7 +158,7 @@ void PrimaryPg::backfill_copies() {
     backfill_queues_[id] = {names.begin(), names.end()};
   }
   for (const DaemonId id : target_ids) {
-    while (!push_objects(id)) continue;
+    while (!push_objects(id)) check_flags();
   }
   pg_.client.clear_acting_set(pg_.map, pg_.id.pool_id, pg_.id.pg);
   const auto has_work = [this] {

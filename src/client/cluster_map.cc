@@ -10,6 +10,7 @@
 #include "map/access.h"
 #include "map/alive_epochs.h"
 #include "map/attributes.h"
+#include "map/flags.h"
 #include "map/keys.h"
 #include "map/namespaces.h"
 #include "map/placement.h"
@@ -189,6 +190,11 @@ std::vector<PoolInfo> ClusterMap::list_pools() const { return list_records(*stat
 
 bool ClusterMap::has_flag(std::string_view flag, std::string_view scope) const {
   return require_section(*state_, Section::kTopology).find_record(map::make_flag_key(flag, scope)).has_value();
+}
+
+bool ClusterMap::has_daemon_flag(std::string_view flag, DaemonId daemon_id) const {
+  const std::optional<DaemonInfo> daemon = find_daemon(daemon_id);
+  return daemon && map::is_flag_set(require_section(*state_, Section::kTopology), flag, daemon->host, daemon->rack);
 }
 
 std::optional<Attribute> ClusterMap::find_attribute(std::string_view scope, std::string_view key) const {

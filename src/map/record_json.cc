@@ -10,6 +10,7 @@
 #include "map/acting_sets.h"
 #include "map/alive_epochs.h"
 #include "map/attributes.h"
+#include "map/capacity_thresholds.h"
 #include "map/keys.h"
 #include "map/namespaces.h"
 #include "map/pool_cleanup.h"
@@ -197,6 +198,12 @@ constexpr ItemField<fb::Flag> kFlagFields[] = {
     {{"outlasts_maintenance", kBoolean, "`flag.set` has set it too, so `maintenance.exit` keeps it; absent otherwise",
       kOptional},
      write_member<&fb::Flag::outlasts_maintenance>},
+};
+
+constexpr ItemField<fb::CapacityThresholds> kCapacityThresholdFields[] = {
+    {{"nearly_full_percent", kInteger32}, write_member<&fb::CapacityThresholds::nearly_full_percent>},
+    {{"move_limit_percent", kInteger32}, write_member<&fb::CapacityThresholds::move_limit_percent>},
+    {{"full_percent", kInteger32}, write_member<&fb::CapacityThresholds::full_percent>},
 };
 
 void write_scope(FieldWriter& writer, const fb::Attribute& attribute) {
@@ -531,6 +538,8 @@ constexpr ItemType kItemTypes[] = {
     make_item_type<fb::AliveGroup, kAliveGroupFields>(kAliveGroupPrefix, "alive_group", "AliveGroup"),
     make_item_type<fb::WitnessSet, kWitnessSetFields>(kWitnessPrefix, "witness_set", "WitnessSet"),
     make_item_type<fb::Flag, kFlagFields>(kFlagPrefix, "flag", "Flag"),
+    make_item_type<fb::CapacityThresholds, kCapacityThresholdFields>(kCapacityThresholdsPrefix, "capacity_threshold",
+                                                                     "CapacityThresholds"),
     make_item_type<fb::Attribute, kAttributeFields>(kAttributePrefix, "attribute", "Attribute"),
     make_item_type<fb::Member, kMemberFields>(kMemberPrefix, "member", "Member"),
     make_item_type<fb::Rack, kRackFields>(kRackPrefix, "rack", "RackSite"),

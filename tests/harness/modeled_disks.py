@@ -26,8 +26,9 @@ class ModeledDisks:
         for daemon_id in range(9):
             device_class = "ssd" if daemon_id % 3 else "hdd"
             credentials = create_daemon(cluster, daemon_id, host=f"server{daemon_id // 3}", device_class=device_class)
-            self._connections[daemon_id] = send_hello(cluster, self.member.subscriber_port, credentials)
-            expect_event(self._connections[daemon_id], "heartbeat")
+            connection = send_hello(cluster, self.member.subscriber_port, credentials, features=ALL_FEATURES)
+            expect_event(connection, "heartbeat")
+            self._connections[daemon_id] = connection
         wait_until(self._boot_daemons, "the boots")
         pool = {"name": "a", "pg_count": self.PG_COUNT, "size": 3, "placement_version": 1}
         cluster.apply_command({"type": "pool.create"} | pool)

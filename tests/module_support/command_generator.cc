@@ -65,7 +65,7 @@ class FieldRandomizer {
     if (field == "copies_per_site") return draw_element({0, 3, 10});
     if (field == "daemons") return draw_daemons();
     if (field == "pools") return {{draw_value("pool"), "rw"}, {draw_value("pool"), "r"}};
-    if (field == "flag") return draw_element({"noout", "nodown", "noup", "noin", "pause"});
+    if (field == "flag") return draw_element({"noout", "nodown", "noup", "noin", "pause", "nobackfill"});
     if (field == "scope") return draw_element({"cluster", "rack:rack-1", "host:host-13"});
     if (field == "reason") return draw_element({"reports", "beacon_timeout", "shutdown"});
     if (field.ends_with("up_from_epoch")) return draw_element({0, 1, 1});
@@ -146,6 +146,9 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", R"({"type": "attribute.remove", "scope": "host:host-2", "key": "a"})"_json},
       {"operator", R"({"type": "attribute.set", "scope": "rack:rack-1", "key": "a", "value": "c"})"_json},
       {"operator", R"({"type": "attribute.set", "scope": "device_class:hdd", "key": "a", "value": "d"})"_json},
+      {"operator",
+       R"({"type": "capacity_threshold.set", "nearly_full_percent": 80, "move_limit_percent": 85, "full_percent": 97})"_json},
+      {"operator", R"({"type": "capacity_threshold.reset"})"_json},
       {"operator", R"({"type": "daemon.mark_out", "id": 1})"_json},
       {"operator", R"({"type": "daemon.mark_in", "id": 1})"_json},
       {"operator", R"({"type": "daemon.mark_down", "id": 1})"_json},
@@ -238,6 +241,7 @@ std::vector<std::string> make_sample_queries() {
           "/v1/attributes",
           "/v1/attributes?scope=pool:volumes&prefix=a",
           "/v1/attributes?daemon=3&prefix=a",
+          "/v1/capacity-thresholds",
           "/v1/snapshot-counters?pool=volumes",
           "/v1/removed-snapshots",
           "/v1/removed-snapshots?pool=volumes&id=1",

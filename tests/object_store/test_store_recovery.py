@@ -249,3 +249,47 @@ def test_checker_agrees_with_an_exhaustive_search():
         assert expected == (not find_violations(operations)), operations
         results.add(expected)
     assert results == {False, True}
+
+
+def wait_for_flag_in_log(store, flag):
+    reason = f"waits: the flag {flag} is set"
+    wait_until(lambda: any(reason in daemon.log_file.read_text() for daemon in store.daemons), reason)
+
+
+def assert_served_without(store, daemon_id):
+    for name in store.names:
+        store.client.read_object(name)
+        store.client.write_object(name)
+    placement = store.get_placement(store.names[0])
+    assert daemon_id in placement["up"] and daemon_id not in placement["acting"]
+
+
+def test_nobackfill_keeps_a_pg_on_its_daemons(start_store):
+    store = start_store(object_count=12)
+    previous_ids = store.get_placement(store.names[0])["up"]
+    store.apply_command("flag.set", flag="nobackfill", scope=f"host:host{previous_ids[1]}")
+    store.apply_command("daemon.mark_out", id=previous_ids[1])
+    wait_for_flag_in_log(store, "nobackfill")
+    [target_id] = set(store.get_placement(store.names[0])["up"]) - set(previous_ids)
+    assert_served_without(store, target_id)
+
+    store.apply_command("flag.unset", flag="nobackfill", scope=f"host:host{previous_ids[1]}")
+    store.wait_until_clean()
+    store.check_history()
+
+
+def test_norecover_leaves_a_returned_daemon_outdated(start_store):
+    store = start_store(object_count=3)
+    daemon = store.daemons[store.get_placement(store.names[0])["up"][2]]
+    daemon.kill()
+    store.apply_command("daemon.mark_down", id=daemon.id, force=True)
+    for name in store.names:
+        store.client.write_object(name)
+    store.apply_command("flag.set", flag="norecover", scope="cluster")
+    store.start_daemons()
+    wait_for_flag_in_log(store, "norecover")
+    assert_served_without(store, daemon.id)
+
+    store.apply_command("flag.unset", flag="norecover", scope="cluster")
+    store.wait_until_clean()
+    store.check_history()

@@ -288,6 +288,10 @@ class Client(Transport):
     def list_location_fences(self) -> Page[responses.LocationFence]:
         return cast(Page[responses.LocationFence], self.read_list("/v1/location-fences"))
 
+    def list_capacity_thresholds(self) -> Page[responses.CapacityThresholds]:
+        """Has one item if any threshold has been set."""
+        return cast(Page[responses.CapacityThresholds], self.read_list("/v1/capacity-thresholds"))
+
     def get_fence_coverage(self, scope: str) -> responses.FenceCoverage:
         """Tells whether the fence of `scope`, "host:NAME" or "site:NAME", denies every instance that ran there."""
         return cast(responses.FenceCoverage, self.read_json("/v1/fence-coverage", {"scope": scope}, _REPORT_WAIT_S))

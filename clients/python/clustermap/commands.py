@@ -362,6 +362,21 @@ class MaintenanceExit(TypedDict):
     force: NotRequired[bool]
 
 
+class CapacityThresholdSet(TypedDict):
+    type: Literal["capacity_threshold.set"]
+    nearly_full_percent: NotRequired[int]
+    move_limit_percent: NotRequired[int]
+    full_percent: NotRequired[int]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
+class CapacityThresholdReset(TypedDict):
+    type: Literal["capacity_threshold.reset"]
+    if_version: NotRequired[int]
+    force: NotRequired[bool]
+
+
 class AttributeSet(TypedDict):
     type: Literal["attribute.set"]
     scope: str
@@ -537,6 +552,8 @@ Command = (
     | FlagUnset
     | MaintenanceEnter
     | MaintenanceExit
+    | CapacityThresholdSet
+    | CapacityThresholdReset
     | AttributeSet
     | AttributeRemove
     | TokenCreate

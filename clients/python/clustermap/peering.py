@@ -8,8 +8,8 @@ from clustermap import native
 from clustermap.subscriber import Subscriber, check_result
 
 __all__ = [
-    "DaemonProcess", "Heartbeat", "PgMapping", "Tombstone", "get_object_mapping", "get_pg_mapping", "is_daemon_lost",
-    "is_declared_stopped", "list_tombstones",
+    "DaemonProcess", "Heartbeat", "PgMapping", "Tombstone", "get_object_mapping", "get_pg_mapping", "has_daemon_flag",
+    "is_daemon_lost", "is_declared_stopped", "list_tombstones",
 ]
 
 
@@ -80,6 +80,14 @@ def is_declared_stopped(subscriber: Subscriber, daemon_id: int, instance_id: str
     arguments = ctypes.c_uint32(daemon_id), instance_id.encode(), ctypes.byref(is_stopped)
     check_result(native.load_library().clustermap_is_declared_stopped(current_map, *arguments))
     return is_stopped.value
+
+
+def has_daemon_flag(subscriber: Subscriber, flag: str, daemon_id: int) -> bool:
+    """Whether `subscriber.state` has `flag` on the cluster, or on the host, rack or site of the daemon."""
+    is_set, current_map = ctypes.c_bool(), ctypes.byref(subscriber.get_native_map())
+    arguments = flag.encode(), ctypes.c_uint32(daemon_id), ctypes.byref(is_set)
+    check_result(native.load_library().clustermap_has_daemon_flag(current_map, *arguments))
+    return is_set.value
 
 
 def list_tombstones(subscriber: Subscriber) -> list[Tombstone]:

@@ -260,6 +260,13 @@ class RackSite(TypedDict):
     version: int
 
 
+class CapacityThresholds(TypedDict):
+    nearly_full_percent: int
+    move_limit_percent: int
+    full_percent: int
+    version: int
+
+
 class LocationFence(TypedDict):
     scope: str
     max_assignment_version: int
@@ -883,6 +890,15 @@ class RackSiteChange(TypedDict):
     operation: NotRequired[Literal["put", "delete"]]
     item: RackSite | UndecodableItem | None
     previous_item: NotRequired[RackSite | UndecodableItem | None]
+
+
+class CapacityThresholdsChange(TypedDict):
+    key: NotRequired[str]
+    kind: Literal["capacity_threshold"]
+    name: NotRequired[str]
+    operation: NotRequired[Literal["put", "delete"]]
+    item: CapacityThresholds | UndecodableItem | None
+    previous_item: NotRequired[CapacityThresholds | UndecodableItem | None]
 
 
 class LocationFenceChange(TypedDict):

@@ -18,7 +18,8 @@ _NO_DAEMON = 2**31 - 1
 _ERASURE_POOL_TYPE = 3
 _RJENKINS_HASH = 2
 _PLACEMENT_VERSION = 2
-_FLAGS = {"noout": "noout", "nodown": "nodown", "noup": "noup", "noin": "noin", "pauserd": "pause", "pausewr": "pause"}
+_FLAGS = {name: name for name in ("noout", "nodown", "noup", "noin", "nobackfill", "norecover")}
+_FLAGS |= {"pauserd": "pause", "pausewr": "pause"}
 # They describe Ceph's own formats.
 _INTERNAL_FLAGS = {"sortbitwise", "recovery_deletes", "purged_snapdirs", "pglog_hardlimit", "hashpspool", "creating"}
 _UNCONVERTED_POOL_FIELDS = ("quota_max_objects", "snap_seq", "pool_snaps", "tiers", "options", "application_metadata")

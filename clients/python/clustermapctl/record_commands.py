@@ -11,6 +11,7 @@ from clustermapctl.record_names import RECORD_KINDS, select_identity
 _WRITTEN_FIELDS = {
     "agent": "public_key rack needs_session_proofs",
     "attribute": "value",
+    "capacity_threshold": "nearly_full_percent move_limit_percent full_percent",
     "client": "public_keys pools sections",
     "daemon": "host rack weight device_class public_key",
     "override": "daemons pinned",

@@ -28,6 +28,9 @@ RECORD_KINDS = {
     "rack": RecordKind("/v1/racks", ("rack",), (), "rack.move", "rack.move"),
     "relay": RecordKind("/v1/relays", ("name",), (), "relay.add", "relay.remove"),
     "agent": RecordKind("/v1/agents", ("host",), (), "agent.add", "agent.remove"),
+    "capacity_threshold": RecordKind(
+        "/v1/capacity-thresholds", (), (), "capacity_threshold.set", "capacity_threshold.reset"
+    ),
 }
 # Tokens are not published, so no epoch has them.
 LISTED_KINDS = RECORD_KINDS | {"token": RecordKind("/v1/tokens", ("name",), (), "token.create", "token.revoke")}

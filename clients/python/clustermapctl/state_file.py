@@ -33,12 +33,14 @@ STATE_FIELDS = {
     "attribute": Fields("value"),
     "relay": Fields("address", "rack"),
     "agent": Fields("public_key", "rack needs_session_proofs"),
+    "capacity_threshold": Fields("", "nearly_full_percent move_limit_percent full_percent"),
     "client": Fields("public_keys pools", "sections"),
 }
 _FIELD_NAMES = {
     kind: [*RECORD_KINDS[kind].identity_fields, *" ".join(fields).split()] for kind, fields in STATE_FIELDS.items()
 }
 _INTEGER_FIELDS = "id pg pg_count size min_size copies_per_site quota_bytes placement_version".split()
+_INTEGER_FIELDS += STATE_FIELDS["capacity_threshold"].optional.split()
 # The service checks the values. Every other field is a string.
 _FIELD_TYPES: dict[str, tuple[type, ...]] = {
     **dict.fromkeys(_INTEGER_FIELDS, (int,)),

@@ -221,11 +221,12 @@ def plan_steps(desired: State, items: State, prunes: bool) -> list[Step]:
     planner = _Planner(desired, items)
     return [
         *planner.rename_pools(),
+        *planner.write_records("capacity_threshold"),
         *(planner.remove_records(*_DEPENDENT_KINDS, "rack") if prunes else ()),
         *planner.move_racks(are_used=True),
         *planner.move_hosts(prunes),
         *planner.write_records("daemon", "relay", "agent"),
         *planner.move_racks(are_used=False),
         *planner.write_records("pool", *_DEPENDENT_KINDS),
-        *(planner.remove_records("pool", "daemon", "relay", "agent") if prunes else ()),
+        *(planner.remove_records("pool", "daemon", "relay", "agent", "capacity_threshold") if prunes else ()),
     ]

@@ -67,15 +67,20 @@ def render_safety(answer: Any) -> list[str]:
     return ["safe" if answer["is_safe"] else "not safe", *answer["reasons"]]
 
 
+def _format_usage(daemon: Any, field: str) -> str | None:
+    """Release 0.5 lacks `projected_bytes`."""
+    return f"{daemon[field] / daemon['capacity_bytes']:.0%}" if field in daemon and daemon["capacity_bytes"] else None
+
+
 def render_usage(usage: Any) -> list[str]:
     states = "clean degraded inactive unreported unplaced below_min_size".split()
     pools = [pool | {state: pool.get(f"{state}_pg_count") for state in states} for pool in usage["pools"]]
     daemons = [
-        item | {"used": f"{item['used_bytes'] / item['capacity_bytes']:.0%}" if item["capacity_bytes"] else None}
+        item | {name: _format_usage(item, f"{name}_bytes") for name in ("used", "projected")}
         for item in usage["daemons"]
     ]
     pool_lines = format_table(pools, " ".join(["name used_bytes quota_bytes full", *states]))
-    return [*pool_lines, "", *format_table(daemons, "id used used_bytes capacity_bytes full")]
+    return [*pool_lines, "", *format_table(daemons, "id used projected used_bytes capacity_bytes full")]
 
 
 def render_propagation(document: Any) -> list[str]:

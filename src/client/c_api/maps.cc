@@ -184,6 +184,11 @@ clustermap_error clustermap_has_flag(const clustermap_map* map, const char* flag
       [&] { *is_set = get_stored_map(map).has_flag(get_text_or_empty(flag), get_text_or_empty(scope)); });
 }
 
+clustermap_error clustermap_has_daemon_flag(const clustermap_map* map, const char* flag, uint32_t daemon_id,
+                                            bool* is_set) {
+  return call_guarded([&] { *is_set = get_stored_map(map).has_daemon_flag(get_text_or_empty(flag), daemon_id); });
+}
+
 clustermap_error clustermap_find_attribute(const clustermap_map* map, const char* scope, const char* key,
                                            clustermap_attribute* attribute) {
   return call_guarded([&] {

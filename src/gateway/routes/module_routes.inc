@@ -23,6 +23,7 @@
 "GET /v1/checkpoints",
 "GET /v1/checkpoints/{id}",
 "GET /v1/racks",
+"GET /v1/capacity-thresholds",
 "GET /v1/location-fences",
 "GET /v1/snapshot-counters",
 "GET /v1/removed-snapshots",

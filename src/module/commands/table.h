@@ -6,17 +6,17 @@
 namespace clustermap::module {
 
 extern const CommandFamily kDaemonCommands, kLivenessCommands, kPoolCommands, kOverrideCommands, kClientCommands,
-    kBlocklistCommands, kFlagCommands, kAttributeCommands, kTokenCommands, kRelayCommands, kAgentCommands,
-    kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kRetiredDiskCommands, kRemovedKeyCommands,
-    kWitnessCommands, kBackupCommands, kRackCommands, kLocationFenceCommands, kNamespaceCommands, kSnapshotCommands,
-    kNextOnlyCommands;
+    kBlocklistCommands, kFlagCommands, kCapacityCommands, kAttributeCommands, kTokenCommands, kRelayCommands,
+    kAgentCommands, kActingSetCommands, kAliveEpochCommands, kFeatureCommands, kRetiredDiskCommands,
+    kRemovedKeyCommands, kWitnessCommands, kBackupCommands, kRackCommands, kLocationFenceCommands, kNamespaceCommands,
+    kSnapshotCommands, kNextOnlyCommands;
 
 inline constexpr const CommandFamily* kCommandFamilies[] = {
     &kClientCommands,   &kNamespaceCommands,   &kBlocklistCommands,  &kLocationFenceCommands, &kDaemonCommands,
     &kRackCommands,     &kRetiredDiskCommands, &kRemovedKeyCommands, &kLivenessCommands,      &kOverrideCommands,
-    &kPoolCommands,     &kFlagCommands,        &kAttributeCommands,  &kTokenCommands,         &kRelayCommands,
-    &kAgentCommands,    &kActingSetCommands,   &kAliveEpochCommands, &kFeatureCommands,       &kWitnessCommands,
-    &kBackupCommands,   &kSnapshotCommands,
+    &kPoolCommands,     &kFlagCommands,        &kCapacityCommands,   &kAttributeCommands,     &kTokenCommands,
+    &kRelayCommands,    &kAgentCommands,       &kActingSetCommands,  &kAliveEpochCommands,    &kFeatureCommands,
+    &kWitnessCommands,  &kBackupCommands,      &kSnapshotCommands,
 #ifdef CLUSTERMAP_NEXT
     &kNextOnlyCommands,
 #endif

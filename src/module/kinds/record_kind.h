@@ -76,38 +76,21 @@ consteval RecordKind make_record_kind() {
   return {kRules.prefix, check_change, derive_change, kRules.routes};
 }
 
-extern const RecordKind kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind, kClientKind, kBlocklistKind,
-    kFlagKind, kAttributeKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind, kTokenKind,
-    kActingGroupKind, kAliveGroupKind, kWitnessKind, kFeatureKind, kTombstoneKind, kImportKind, kPoolCleanupKind,
-    kRackKind, kNamespaceKind, kLocationFenceKind, kSnapshotCounterKind, kRemovedSnapshotKind;
+extern const RecordKind kCapacityThresholdsKind, kDaemonKind, kDaemonSourceKind, kPoolKind, kOverrideKind, kClientKind,
+    kBlocklistKind, kFlagKind, kAttributeKind, kMemberKind, kRelayKind, kAgentKind, kRevocationKind, kOwnerKind,
+    kTokenKind, kActingGroupKind, kAliveGroupKind, kWitnessKind, kFeatureKind, kTombstoneKind, kImportKind,
+    kPoolCleanupKind, kRackKind, kNamespaceKind, kLocationFenceKind, kSnapshotCounterKind, kRemovedSnapshotKind;
 
 inline constexpr const RecordKind* kRecordKinds[] = {
-    &kDaemonKind,
-    &kClientKind,
-    &kNamespaceKind,
-    &kBlocklistKind,
-    &kOverrideKind,
-    &kPoolKind,
-    &kFlagKind,
-    &kAttributeKind,
-    &kMemberKind,
-    &kRelayKind,
-    &kDaemonSourceKind,
-    &kAgentKind,
-    &kRevocationKind,
-    &kOwnerKind,
-    &kTokenKind,
-    &kActingGroupKind,
-    &kAliveGroupKind,
-    &kFeatureKind,
-    &kWitnessKind,
-    &kTombstoneKind,
-    &kImportKind,
-    &kRackKind,
-    &kPoolCleanupKind,
-    &kLocationFenceKind,
-    &kSnapshotCounterKind,
-    &kRemovedSnapshotKind,
+    &kDaemonKind,        &kClientKind,          &kNamespaceKind,
+    &kBlocklistKind,     &kOverrideKind,        &kPoolKind,
+    &kFlagKind,          &kAttributeKind,       &kMemberKind,
+    &kRelayKind,         &kDaemonSourceKind,    &kAgentKind,
+    &kRevocationKind,    &kOwnerKind,           &kTokenKind,
+    &kActingGroupKind,   &kAliveGroupKind,      &kFeatureKind,
+    &kWitnessKind,       &kTombstoneKind,       &kImportKind,
+    &kRackKind,          &kPoolCleanupKind,     &kCapacityThresholdsKind,
+    &kLocationFenceKind, &kSnapshotCounterKind, &kRemovedSnapshotKind,
 };
 
 // Returns null for a key of no known kind.

@@ -110,7 +110,7 @@ def test_alternative_spelling_is_the_same_invocation(line, canonical_line):
         ("da", ["daemon"]),
         ("--config status daemon mark-", ["mark-in", "mark-out", "mark-down", "mark-lost"]),
         ("daemon mark_out 3 --dr", ["--dry-run"]),
-        ("flag set -o json no", ["noout", "nodown", "noup", "noin"]),
+        ("flag set -o json no", ["noout", "nodown", "noup", "noin", "nobackfill", "norecover"]),
         ("flag set noout ", []),
         ("token create t --role = o", ["orchestrator", "operator"]),
         ("import ", [":file"]),

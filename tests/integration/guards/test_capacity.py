@@ -1,0 +1,184 @@
+"""No change of placement fills a daemon, whoever makes it."""
+
+import concurrent.futures
+import contextlib
+
+import pytest
+
+from clustermap.peering import has_daemon_flag
+from clustermap.subscriber import Subscriber
+from harness import wait_until
+from harness.clustermapctl import Clustermapctl
+from harness.modeled_disks import ModeledDisks
+from harness.subscribers import create_daemon, grant_client
+from harness.upgrades import transfer_leadership
+from integration.guards.test_routine_work import run_runbook
+
+MARK_OUT = {"type": "daemon.mark_out", "id": 0}
+
+
+@pytest.fixture(scope="module")
+def shared_disks(open_cluster):
+    """Its tests leave the map as it was."""
+    with open_cluster(member_count=1) as cluster, contextlib.closing(ModeledDisks(cluster)) as disks:
+        yield disks
+
+
+@pytest.fixture
+def create_disks(create_cluster):
+    with contextlib.ExitStack() as stack:
+        yield lambda member_count=1, **options: stack.enter_context(
+            contextlib.closing(ModeledDisks(create_cluster(member_count=member_count, **options)))
+        )
+
+
+def assert_refusal(response):
+    error = response.json["error"]
+    assert (error["code"], error["field"]) == ("unsafe_change", "capacity"), response.json
+    assert "% full and exceed move_limit_percent" in error["message"]
+
+
+def find_warning(disks, code):
+    return next((warning for warning in disks.member.get_status()["health"] if warning["code"] == code), None)
+
+
+def make_batch(*commands):
+    return {"type": "batch", "commands": commands}
+
+
+def list_moves(disks, source_id, target_id):
+    return [
+        {"type": "override.set", "pool": "a", "pg": pg, "daemons": [target_id if i == source_id else i for i in ids]}
+        for pg, ids in enumerate(disks.list_placements())
+        if source_id in ids
+    ]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        MARK_OUT,
+        {"type": "daemon.reweight", "id": 0, "weight": 0.2},
+        {"type": "daemon.reweight", "id": 0, "weight": 4},
+        {"type": "daemon.update", "id": 0, "host": "server1"},
+        {"type": "pool.update", "name": "a", "device_class": "ssd"},
+        make_batch(*({"type": "daemon.reweight", "id": 0, "weight": tenths / 10} for tenths in range(9, 1, -1))),
+    ],
+)
+def test_change_that_fills_a_daemon_needs_force(shared_disks, command):
+    member = shared_disks.member
+    for target in ("/v1/commands?dry_run=true", "/v1/commands"):
+        assert_refusal(member.send_request("POST", target, command))
+    assert member.send_request("POST", "/v1/commands?dry_run=true", command | {"force": True}).status == 200
+
+
+def test_only_the_unforced_commands_of_a_batch_are_judged(shared_disks):
+    def preview_with_move(source_id, target_id):
+        batch = make_batch(MARK_OUT | {"force": True}, list_moves(shared_disks, source_id, target_id)[0])
+        return shared_disks.member.send_request("POST", "/v1/commands?dry_run=true", batch)
+
+    assert preview_with_move(3, 4).status == 200
+    assert_refusal(preview_with_move(1, 2))
+
+
+def test_moves_in_flight_and_concurrent_moves_count(create_disks):
+    disks = create_disks()
+    disks.is_recovering = False
+    moves = list_moves(disks, 1, 0)
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        responses = list(executor.map(disks.cluster.resolve_command, moves))
+    refusals = [response for response in responses if response.status != 200]
+    for response in refusals:
+        assert_refusal(response)
+    copy_count = sum(0 in ids for ids in disks.list_placements())
+    assert copy_count == int(0.9 * disks.CAPACITY_BYTES / disks.copy_bytes)
+    usage = disks.member.get("/v1/usage").json["daemons"][0]
+    assert usage["used_bytes"] < usage["projected_bytes"] == copy_count * disks.copy_bytes
+
+    assert_refusal(disks.member.send_command(list_moves(disks, 1, 0)[0]))
+    disks.cluster.apply_command({"type": "capacity_threshold.set", "move_limit_percent": 95})
+    disks.cluster.apply_command(list_moves(disks, 1, 0)[0])
+
+
+def test_automatic_mark_out_is_held_until_it_fits(create_disks):
+    disks = create_disks(settings={"controller": {"down_out_seconds": 1}})
+    disks.stop_daemon(0)
+    warning = wait_until(lambda: find_warning(disks, "mark_out_held"), "the warning")
+    assert "daemons 0 is held back" in warning["message"] and "% full" in warning["message"]
+    daemons = disks.list_daemons()
+    assert daemons[0]["in"] and not daemons[0]["up"] and not any(daemon.get("full") for daemon in daemons)
+
+    disks.copy_bytes //= 2
+    wait_until(lambda: not disks.list_daemons()[0]["in"], "the mark-out")
+    wait_until(lambda: not find_warning(disks, "mark_out_held"), "the end of the warning")
+
+
+def test_split_is_held_until_it_fits(create_disks):
+    disks = create_disks()
+    thresholds = dict.fromkeys(("nearly_full_percent", "move_limit_percent", "full_percent"), 40)
+    disks.cluster.apply_command({"type": "capacity_threshold.set"} | thresholds)
+    wait_until(lambda: all(daemon.get("full") for daemon in disks.list_daemons()), "the full flags")
+    split = {"type": "pool.update", "name": "a", "pg_count": disks.PG_COUNT + 4}
+    assert_refusal(disks.member.send_command(split | {"placement_pg_count": split["pg_count"]}))
+    disks.cluster.apply_command(split)
+    assert "pools a is held back" in wait_until(lambda: find_warning(disks, "pool_step_held"), "the warning")["message"]
+    assert disks.member.get("/v1/pools/a").json["item"]["placement_pg_count"] == disks.PG_COUNT
+
+    disks.cluster.apply_command({"type": "capacity_threshold.set"} | dict.fromkeys(thresholds, 100))
+    wait_until(lambda: "placement_pg_count" not in disks.member.get("/v1/pools/a").json["item"], "the end of the split")
+
+
+def test_new_leader_refuses_before_it_has_reports(create_disks):
+    disks = create_disks(member_count=3)
+    leader = disks.cluster.wait_for_leader()
+    transfer_leadership(next(member for member in disks.cluster.members if member is not leader))
+    assert_refusal(disks.cluster.resolve_command(MARK_OUT))
+
+
+def test_runbook_relieves_a_full_daemon_with_a_wrong_weight(create_disks):
+    disks = create_disks()
+    ctl = Clustermapctl(disks.cluster)
+    ctl.run_command("daemon reweight 0 3 --force")
+    assert "daemon 0 has weight 3 instead of 1" in wait_until(
+        lambda: find_warning(disks, "weight_mismatch"), "the warning"
+    )["message"]
+    wait_until(lambda: disks.list_daemons()[0].get("full"), "the full flag")
+
+    assert "PROJECTED" in run_runbook(ctl, "filling-cluster", slice(3)).stdout
+    assert [item["full_percent"] for item in ctl.get_json("capacity-threshold list")["items"]] == [97]
+    ctl.run_command("daemon fill 0 --weight 1 --step 100 --yes")
+    run_runbook(ctl, "filling-cluster", slice(3, None))
+    codes = ("daemons_full", "daemons_nearly_full", "weight_mismatch", "flag_set")
+    wait_until(lambda: not any(find_warning(disks, code) for code in codes), "the end of the warnings")
+
+
+def test_thresholds_are_validated_exported_and_undone(create_cluster):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+
+    def list_limits():
+        return [item["move_limit_percent"] for item in ctl.get_json("capacity-threshold list")["items"]]
+
+    assert "exceed full_percent 95" in ctl.run_command("capacity-threshold set --move-limit-percent 96", 4).stderr
+    assert "exceed full_percent 87" in ctl.run_command("capacity-threshold set --full-percent 87", 4).stderr
+    assert "10 to 100" in ctl.run_command("capacity-threshold set --full-percent 101", 3).stderr
+    log_index = ctl.get_json("capacity-threshold set --move-limit-percent 80")["log_index"]
+    state = ctl.run_command("export").stdout
+    ctl.run_command(f"undo {log_index} --yes")
+    assert list_limits() == []
+    ctl.run_command("apply - --yes", input_text=state)
+    assert list_limits() == [80]
+    ctl.run_command("diff -", input_text=state)
+
+
+def test_library_finds_a_flag_in_each_scope_of_a_daemon(create_cluster):
+    cluster = create_cluster(member_count=1)
+    for daemon_id in range(3):
+        create_daemon(cluster, daemon_id, rack=f"rack{daemon_id}", site=f"site{daemon_id // 2}")
+    with contextlib.closing(Subscriber(cluster.client_config_file, grant_client(cluster, "vm"))) as subscriber:
+        scopes = {"host:host1": [1], "rack:rack2": [2], "site:site0": [0, 1], "cluster": [0, 1, 2]}
+        for scope, expected_ids in scopes.items():
+            flag = {"flag": "nobackfill", "scope": scope}
+            subscriber.wait_for_epoch(cluster.apply_command({"type": "flag.set"} | flag)["epoch"])
+            assert [index for index in range(4) if has_daemon_flag(subscriber, "nobackfill", index)] == expected_ids
+            assert not has_daemon_flag(subscriber, "norecover", expected_ids[0])
+            cluster.apply_command({"type": "flag.unset"} | flag)
