@@ -52,10 +52,14 @@ class Daemon {
     std::unique_lock lock(mutex_);
     report.epoch = map_.get_epoch();
     if (report.epoch == 0) return;  // The first callback has not run yet.
-    for (const auto& [id, primary] : primaries_) report.pgs.push_back(primary->get_status());
+    std::vector<clustermap::PgBlocker> blockers;
+    for (const auto& [id, primary] : primaries_) {
+      report.pgs.push_back(primary->get_status());
+      for (const DaemonId blocker_id : primary->list_blockers()) blockers.push_back({id.pool_id, id.pg, blocker_id});
+    }
     lock.unlock();
     for (clustermap::PgStatus& pg : report.pgs) pg.byte_count = local_copies_.count_bytes({pg.pool_id, pg.pg});
-    client_.report_status(report);
+    client_.report_status(report, blockers);
   }
 
   // It serves until it is marked down, and its peers then need neither detect a failure nor wait for its leases.

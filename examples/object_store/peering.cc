@@ -26,7 +26,7 @@ std::set<DaemonId> Peering::activate_pg() {
   query_copies(pg_.mapping.acting);
   for (const DaemonId id : acting_ids) {
     if (!copies_.contains(id))
-      throw std::runtime_error("acting daemon " + std::to_string(id) + " does not answer: " + query_errors_[id]);
+      throw MissingDaemonsError("acting daemon " + std::to_string(id) + " does not answer: " + query_errors_[id], {id});
   }
   query_copies(pg_.mapping.up);
   // The latest comes first, so that an error names the daemons with the latest writes.
@@ -203,9 +203,13 @@ void Peering::query_all_daemons(Epoch first_known_epoch) {
       std::ranges::all_of(std::views::values(is_lost_by_id), std::identity()))
     return;
   const auto missing_ids = std::views::keys(is_lost_by_id);
-  throw std::runtime_error("it needs all but " + std::to_string(max_missing_count) + " of the daemons " +
-                           Json(std::vector(missing_ids.begin(), missing_ids.end())).dump() +
-                           ", which may have served before epoch " + std::to_string(first_known_epoch));
+  std::vector<DaemonId> awaited_ids;
+  std::ranges::copy_if(missing_ids, std::back_inserter(awaited_ids),
+                       [&](DaemonId id) { return !is_lost_by_id.at(id); });
+  throw MissingDaemonsError("it needs all but " + std::to_string(max_missing_count) + " of the daemons " +
+                                Json(std::vector(missing_ids.begin(), missing_ids.end())).dump() +
+                                ", which may have served before epoch " + std::to_string(first_known_epoch),
+                            awaited_ids);
 }
 
 // Returns the daemons with a disk that may have served from `first_epoch` until `first_known_map` and has not answered,
@@ -310,9 +314,12 @@ void Peering::check_interval(const clustermap::PgInterval& interval) const {
   const auto answer_count = std::ranges::count_if(ids, may_be_complete);
   if (answer_count > 1 || std::ranges::any_of(ids, has_run_since) || std::ranges::all_of(ids, has_answered_or_is_lost))
     return;
-  throw std::runtime_error(std::string(answer_count == 0 ? "it needs one" : "it needs a second") + " of the daemons " +
-                           Json(ids).dump() + ", which may have served in epoch " +
-                           std::to_string(interval.last_epoch));
+  std::vector<DaemonId> awaited_ids;
+  std::ranges::remove_copy_if(ids, std::back_inserter(awaited_ids), has_answered_or_is_lost);
+  throw MissingDaemonsError(std::string(answer_count == 0 ? "it needs one" : "it needs a second") + " of the daemons " +
+                                Json(ids).dump() + ", which may have served in epoch " +
+                                std::to_string(interval.last_epoch),
+                            awaited_ids);
 }
 
 std::vector<std::string> Peering::list_outdated_objects(DaemonId id) const {

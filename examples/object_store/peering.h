@@ -10,6 +10,14 @@ namespace object_store {
 // The names in which two copies differ.
 std::vector<std::string> list_differences(const Manifest& left, const Manifest& right);
 
+// Peering needs an answer of some of these daemons.
+struct MissingDaemonsError : std::runtime_error {
+  MissingDaemonsError(const std::string& reason, std::vector<DaemonId> ids)
+      : std::runtime_error(reason), daemon_ids(std::move(ids)) {}
+
+  std::vector<DaemonId> daemon_ids;
+};
+
 // One attempt. Each function throws, with the reason, if the PG cannot become active yet.
 class Peering {
  public:

@@ -213,6 +213,16 @@ clustermap::PgStatus PrimaryPg::get_status() {
           .last_clean_epoch = started_epoch_};
 }
 
+std::vector<DaemonId> PrimaryPg::list_blockers() {
+  const std::lock_guard lock(mutex_);
+  return blocker_ids_;
+}
+
+void PrimaryPg::set_blockers(std::vector<DaemonId> ids) {
+  const std::lock_guard lock(mutex_);
+  blocker_ids_ = std::move(ids);
+}
+
 PrimaryPg::State PrimaryPg::get_state() {
   const std::lock_guard lock(mutex_);
   return state_;
@@ -233,8 +243,11 @@ bool PrimaryPg::retry_step(const char* name, Duration delay, const std::function
   for (std::string last_reason; sleep_unless_stopped(last_reason.empty() ? Duration() : delay);) {
     try {
       step();
+      set_blockers({});
       return true;
     } catch (const std::exception& error) {
+      const auto* missing = dynamic_cast<const MissingDaemonsError*>(&error);
+      set_blockers(missing == nullptr ? std::vector<DaemonId>() : missing->daemon_ids);
       if (std::exchange(last_reason, error.what()) == error.what()) continue;
       std::osyncstream(std::cerr) << "epoch " << pg_.map.get_epoch() << ": " << name << " of PG " << pg_.id.pool_id
                                   << '.' << pg_.id.pg << " waits: " << last_reason << '\n';

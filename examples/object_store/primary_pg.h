@@ -24,6 +24,8 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
   // The interval lasts at least through `epoch`.
   void extend_interval(Epoch epoch) { last_epoch_ = epoch; }
   clustermap::PgStatus get_status();
+  // The daemons that the last attempt to peer has missed.
+  std::vector<DaemonId> list_blockers();
 
   // Takes a get or a put. Throws if the client should retry.
   Json handle_request(const Json& request, const clustermap::ClientCredentials& credentials);
@@ -33,6 +35,7 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
 
   State get_state();
   void set_state(State state);
+  void set_blockers(std::vector<DaemonId> ids);
   // Calls `step` until it returns without an exception. Returns false if the interval ends first.
   bool retry_step(const char* name, Duration delay, const std::function<void()>& step);
   // Returns false if the interval has ended.
@@ -63,6 +66,7 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
   std::condition_variable condition_;
   State state_ = State::kPeering;
   std::vector<DaemonId> peered_ids_;  // The complete copies, while a PG that has peered cannot become active.
+  std::vector<DaemonId> blocker_ids_;
   std::map<DaemonId, std::set<std::string>> backfill_queues_;  // The objects that each target lacks.
 };
 
