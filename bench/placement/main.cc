@@ -35,7 +35,7 @@ int main(int argument_count, char** arguments) try {
     return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   };
   if (argument_count > 1 && std::string_view(arguments[1]) == "--balance") {
-    const balancer::BalancePlan plan = *balancer::plan_balance(records, 1);
+    const balancer::BalancePlan plan = *balancer::plan_balance(records, {}, {1});
     std::cout << nlohmann::json{{"move_count", plan.move_count},
                                 {"deviation", plan.deviation},
                                 {"final_deviation", plan.final_deviation},

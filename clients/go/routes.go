@@ -263,10 +263,15 @@ func (client *Client) ListPGs(ctx context.Context, query ListPGsQuery) (*PGPage,
 	return readJSON[PGPage](ctx, client, "/v1/pgs", query)
 }
 
-// PlanBalance sends GET /v1/balance. Plan overrides that even out the PG counts, and get the commands of the
-// first step.
+// PlanBalance sends GET /v1/balance. Plan overrides that even out the data and the primaries, and get the
+// commands of the first step.
 func (client *Client) PlanBalance(ctx context.Context, query PlanBalanceQuery) (*BalancePlan, error) {
 	return readJSON[BalancePlan](ctx, client, "/v1/balance", query)
+}
+
+// AdvisePGCounts sends GET /v1/pg-advice. Recommend a PG count for each pool.
+func (client *Client) AdvisePGCounts(ctx context.Context, query AdvisePGCountsQuery) (*PGAdvice, error) {
+	return readJSON[PGAdvice](ctx, client, "/v1/pg-advice", query)
 }
 
 // PlanReweight sends GET /v1/reweight. Plan the steps in which daemons reach a weight, and get the commands of

@@ -32,6 +32,19 @@ type AddRevocationBody struct {
 	Reason    *string `json:"reason,omitempty"`
 }
 
+type AdvisePGCountsQuery struct {
+	// Only this pool.
+	Pool *string `json:"pool,omitempty"`
+	// The PG copies that a daemon should have.
+	CopiesPerDaemon *int64 `json:"copies_per_daemon,omitempty"`
+	// The share of its daemons' data that `pool` will hold. By default, the reported share.
+	DataPercent *int64 `json:"data_percent,omitempty"`
+	// Fail with 503 instead of serving stale data.
+	Consistency *string `json:"consistency,omitempty"`
+	// Fail with 503 if the member has not reached this epoch.
+	MinEpoch *int64 `json:"min_epoch,omitempty"`
+}
+
 type Agent struct {
 	Host string `json:"host"`
 	// In base64.
@@ -192,10 +205,20 @@ type BalancePlan struct {
 	// The largest distance of a daemon from its share, in PGs.
 	Deviation float64 `json:"deviation"`
 	// The same after all steps.
-	FinalDeviation float64        `json:"final_deviation"`
-	StepMoveCount  int64          `json:"step_move_count"`
-	StepMovement   []PoolMovement `json:"step_movement"`
-	Commands       []Command      `json:"commands"`
+	FinalDeviation float64 `json:"final_deviation"`
+	// The unit of those two is the size of a typical PG.
+	CountsBytes *bool `json:"counts_bytes,omitempty"`
+	// Of all steps.
+	PrimaryChangeCount *int64 `json:"primary_change_count,omitempty"`
+	// The largest distance of a daemon from its share of the primaries.
+	PrimaryDeviation *float64 `json:"primary_deviation,omitempty"`
+	// The same after all steps.
+	FinalPrimaryDeviation *float64 `json:"final_primary_deviation,omitempty"`
+	// The pinned overrides whose PGs fit nowhere else.
+	BlockedPinCount *int64         `json:"blocked_pin_count,omitempty"`
+	StepMoveCount   int64          `json:"step_move_count"`
+	StepMovement    []PoolMovement `json:"step_movement"`
+	Commands        []Command      `json:"commands"`
 }
 
 type Barrier struct {
@@ -2074,6 +2097,13 @@ const (
 	ObjectHashRjenkins ObjectHash = "rjenkins"
 )
 
+// The fullest daemon that the last step of a plan leaves above the move limit.
+type Overflow struct {
+	ID           int64   `json:"id"`
+	UsedPercent  float64 `json:"used_percent"`
+	LimitPercent int64   `json:"limit_percent"`
+}
+
 type Override struct {
 	Pool string `json:"pool"`
 	PG   int64  `json:"pg"`
@@ -2155,6 +2185,13 @@ type PG struct {
 	LastCleanEpoch *int64   `json:"last_clean_epoch"`
 }
 
+type PGAdvice struct {
+	Epoch int64        `json:"epoch"`
+	Hash  string       `json:"hash"`
+	Stale bool         `json:"stale"`
+	Pools []PoolAdvice `json:"pools"`
+}
+
 type PGPage struct {
 	Epoch      int64   `json:"epoch"`
 	Hash       string  `json:"hash"`
@@ -2196,6 +2233,10 @@ type Placement struct {
 }
 
 type PlanBalanceQuery struct {
+	// Only this pool. By default, the sum over all pools.
+	Pool *string `json:"pool,omitempty"`
+	// What to even out before the primaries. Pools without reported data always go by PG counts.
+	By *string `json:"by,omitempty"`
 	// The share of each pool's PG copies that a step may move.
 	StepPercent *int64 `json:"step_percent,omitempty"`
 	// Fail with 503 instead of serving stale data.
@@ -2245,6 +2286,20 @@ type Pool struct {
 	ObjectHash *ObjectHash `json:"object_hash,omitempty"`
 	// The `log_index` of the record's last write.
 	Version int64 `json:"version"`
+}
+
+type PoolAdvice struct {
+	Pool    string `json:"pool"`
+	PGCount int64  `json:"pg_count"`
+	// At least `pg_count`, which cannot be lowered.
+	RecommendedPGCount int64 `json:"recommended_pg_count"`
+	// Regardless of the PGs that exist.
+	IdealPGCount int64 `json:"ideal_pg_count"`
+	// The daemons that the pool may use.
+	DaemonCount int64 `json:"daemon_count"`
+	// The pool's share of their data.
+	DataPercent float64 `json:"data_percent"`
+	Reason      string  `json:"reason"`
 }
 
 // Create a pool, either replicated or erasure-coded. `min_size` is by default half of `size`, rounded up;
@@ -2628,6 +2683,7 @@ type ReweightPlan struct {
 	StepMovement []PoolMovement `json:"step_movement"`
 	// The PGs cannot become clean before this step.
 	IsRepair bool      `json:"is_repair"`
+	Overflow *Overflow `json:"overflow,omitempty"`
 	Commands []Command `json:"commands"`
 }
 

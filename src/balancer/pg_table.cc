@@ -1,137 +1,151 @@
 #include "balancer/pg_table.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <cmath>
-#include <map>
 
 #include "map/keys.h"
-#include "map/placement.h"
 #include "map/record_codec.h"
 
 namespace clustermap::balancer {
-namespace {
 
-using DaemonIndexes = absl::flat_hash_map<uint32_t, uint32_t>;  // By id.
-
-bool is_eligible(const PgTable::Daemon& daemon, const PgTable::Pool& pool) {
-  const std::string_view device_class = map::to_view(pool.record->device_class());
-  return (device_class.empty() || device_class == map::to_view(daemon.record->device_class())) &&
-         pool.rule.permits_site(daemon.domains.site);
-}
-
-// Shares `copy_count` by weight, except that no site gets more than the rule permits: the others take its excess.
-void add_targets(PgTable& table, PgTable::Pool& pool, double copy_count) {
-  std::map<uint64_t, double> site_weights;
-  double remaining_weight = 0;
-  for (const PgTable::Daemon& daemon : table.daemons) {
-    if (!is_eligible(daemon, pool)) continue;
-    site_weights[daemon.domains.site] += static_cast<double>(daemon.record->weight());
-    remaining_weight += static_cast<double>(daemon.record->weight());
-  }
-  if (remaining_weight == 0) return;
-  pool.copies_per_weight = copy_count / remaining_weight;
-  std::vector<std::pair<uint64_t, double>> sites(site_weights.begin(), site_weights.end());
-  std::ranges::sort(sites, std::greater(), [](const auto& site) { return std::pair(site.second, site.first); });
-  const double max_site_count = static_cast<double>(pool.rule.get_site_limit()) * pool.record->pg_count();
-  std::map<uint64_t, double> ratios;  // Copies per weight, by site.
-  for (const auto& [site, weight] : sites) {
-    ratios[site] = std::min(copy_count / remaining_weight, max_site_count / weight);
-    copy_count -= ratios[site] * weight;
-    remaining_weight -= weight;
-  }
-  for (PgTable::Daemon& daemon : table.daemons) {
-    if (is_eligible(daemon, pool))
-      daemon.target_count += ratios[daemon.domains.site] * static_cast<double>(daemon.record->weight());
+PgTable::PgTable(const ChangedRecords& final_records, const Usage& usage,
+                 std::span<const fb::Pool* const> pool_records) {
+  add_daemons(final_records, usage);
+  size_t pg_count = 0;
+  for (const fb::Pool* pool : pool_records) pg_count += pool->pg_count();
+  pgs.reserve(pg_count);
+  TopologyChanges changes(final_records);
+  for (const fb::Pool* pool : pool_records) {
+    const auto copy_bytes = usage.copy_bytes.find(pool->id());
+    add_pool(final_records, changes.get_change(*pool), *pool,
+             copy_bytes == usage.copy_bytes.end() ? std::span<const float>() : copy_bytes->second);
   }
 }
 
-void add_pg(PgTable& table, const DaemonIndexes& indexes, PgTable::Pg pg, const map::Placement& placement) {
-  const fb::Pool& pool = *table.pools[pg.pool_index].record;
-  pg.is_movable = placement.temporary_acting.empty() && map::get_placement_pg_count(pool) == pool.pg_count() &&
-                  pool.pinned_pg_count() == 0;
-  for (const std::optional<DaemonId> id : placement.daemons) {
-    const auto index = id ? indexes.find(*id) : indexes.end();
-    if (index == indexes.end()) continue;
-    PgTable::Daemon& daemon = table.daemons[pg.daemon_indexes.emplace_back(index->second)];
-    daemon.pg_indexes.push_back(table.pgs.size());
-    pg.is_movable = pg.is_movable && !has_failed(*daemon.record);
-  }
-  pg.is_movable = pg.is_movable && pg.daemon_indexes.size() == pool.size();
-  table.copy_count += pg.daemon_indexes.size();
-  table.pgs.push_back(std::move(pg));
+uint32_t PgTable::get_class_index(std::string_view device_class) {
+  return class_indexes_.try_emplace(device_class, class_indexes_.size()).first->second;
 }
 
-void add_pool(PgTable& table, const DaemonIndexes& indexes, const RecordReader& records, uint32_t pool_index) {
-  const fb::Pool& pool = *table.pools[pool_index].record;
-  const map::Topology topology(records, map::to_view(pool.device_class()));
-  const size_t previous_copy_count = table.copy_count;
-  for (uint32_t number = 0; number < pool.pg_count(); ++number) {
-    const auto placement = map::locate_pg(records, topology, pool, number);
-    if (!placement) return;
-    PgTable::Pg pg{pool_index,
-                   number,
-                   false,
-                   {},
-                   map::find_decoded<fb::Override>(records, map::make_override_key(pool.id(), number))};
-    if (pg.override_record != nullptr) {
-      const auto computed_ids = map::select_daemons(topology, pool, number);
+void PgTable::add_daemons(const ChangedRecords& final_records, const Usage& usage) {
+  final_records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view key, std::string_view value) {
+    const auto* record = map::decode_record<fb::Daemon>(value);
+    if (record == nullptr || !record->is_in()) return true;
+    if (record->weight() == 0 && map::find_decoded<fb::Daemon>(final_records.get_base(), key)->weight() == 0)
+      return true;
+    daemon_indexes_[record->id()] = daemons.size();
+    Daemon& daemon = daemons.emplace_back(
+        Daemon{record, record->id(), record->weight(), map::hash_domains(*record),
+               get_class_index(map::to_view(record->device_class())),
+               record->weight() > 0 && !has_failed(*record) && record->fullness() != fb::Fullness::Full});
+    const auto report = usage.daemons.find(record->id());
+    if (report != usage.daemons.end() && report->second.capacity_bytes > 0)
+      daemon.free_bytes =
+          std::max(0.0, usage.max_ratio * report->second.capacity_bytes - report->second.projected_bytes);
+    return true;
+  });
+}
+
+void PgTable::add_pool(const ChangedRecords& final_records, const TopologyChange& change, const fb::Pool& record,
+                       std::span<const float> copy_bytes) {
+  const RecordReader& records = final_records.get_base();
+  const auto pool_index = static_cast<uint32_t>(pools.size());
+  Pool& pool = pools.emplace_back(
+      Pool{&record, get_class_index(map::to_view(record.device_class())), static_cast<uint32_t>(pgs.size())});
+  absl::flat_hash_set<uint64_t> sites;
+  for (const Daemon& daemon : pool.rule.has_site_rule() ? std::span(daemons) : std::span<Daemon>()) {
+    if (pool.has_class(daemon) && pool.rule.permits_site(daemon.domains.site)) sites.insert(daemon.domains.site);
+  }
+  pool.fills_sites = sites.size() * pool.rule.get_site_limit() == record.size();
+  pgs.resize(pgs.size() + record.pg_count(), {pool_index, 0});
+  const std::span<Pg> pool_pgs = get_pgs(pool);
+  records.scan_records(map::make_override_prefix(record.id()), {}, [&](std::string_view, std::string_view value) {
+    const auto* entry = map::decode_record<fb::Override>(value);
+    if (entry != nullptr && entry->pg() < pool_pgs.size()) pool_pgs[entry->pg()].override_record = entry;
+    return true;
+  });
+  const uint32_t placement_pg_count = map::get_placement_pg_count(record);
+  const bool is_pool_stable = placement_pg_count == record.pg_count() && record.pinned_pg_count() == 0;
+  for (uint32_t number = 0; number < record.pg_count(); ++number) {
+    Pg& pg = pool_pgs[number];
+    pg.number = number;
+    const auto placement = map::locate_pg(records, change.previous, record, number);
+    if (!placement) continue;
+    // The reports may precede a split.
+    if (!copy_bytes.empty()) pg.bytes = copy_bytes[map::compute_ancestor_pg(number, copy_bytes.size())];
+    pool.mean_bytes += static_cast<double>(pg.bytes) / record.pg_count();
+    pg.uses_version_1 = map::uses_version_1(record, number);
+    pg.daemon_indexes = list_indexes(placement->daemons);
+    pg.is_complete = pg.daemon_indexes.size() == record.size();
+    pg.is_stable = pg.is_complete && is_pool_stable && placement->temporary_acting.empty();
+    if (pg.is_stable && placement->up != placement->daemons) {
+      pg.is_stable =
+          std::ranges::none_of(pg.daemon_indexes, [&](uint32_t index) { return has_failed(*daemons[index].record); });
+    }
+    if (pg.override_record != nullptr || number >= placement_pg_count)
+      pg.is_pinned = map::find_pg_override(records, record, number)->is_pinned;
+    if (pg.override_record != nullptr || change.may_move_pg(record, number)) {
+      const auto computed_ids = map::select_daemons(change.current, record, number);
       std::ranges::transform(*computed_ids, std::back_inserter(pg.computed_ids), map::encode_daemon_id);
     }
-    add_pg(table, indexes, std::move(pg), *placement);
+    for (const uint32_t index : pg.daemon_indexes) daemons[index].pg_indexes.push_back(pool.first_pg_index + number);
+    copy_count += pg.daemon_indexes.size();
+    if (pg.is_complete || !change.filter) continue;
+    if (const auto final_placement = map::locate_pg(final_records, change.current, record, number))
+      set_daemons(pool.first_pg_index + number, list_indexes(final_placement->daemons));
   }
-  add_targets(table, table.pools[pool_index], static_cast<double>(table.copy_count - previous_copy_count));
 }
 
-}  // namespace
+std::optional<uint32_t> PgTable::find_daemon_index(DaemonId id) const {
+  const auto entry = daemon_indexes_.find(id);
+  return entry == daemon_indexes_.end() ? std::nullopt : std::optional(entry->second);
+}
 
-Result<PgTable> PgTable::build_table(const RecordReader& records) {
-  PgTable table;
+PgTable::DaemonIndexes PgTable::list_indexes(const map::DaemonList& ids) const {
   DaemonIndexes indexes;
-  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
-    const auto* daemon = map::decode_record<fb::Daemon>(value);
-    if (daemon == nullptr || !daemon->is_in() || daemon->weight() == 0) return true;
-    indexes[daemon->id()] = table.daemons.size();
-    table.daemons.push_back({daemon, map::hash_domains(*daemon)});
-    return true;
-  });
-  uint64_t pg_count = 0;
-  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
-    if (const auto* pool = map::decode_record<fb::Pool>(value))
-      pg_count += table.pools.emplace_back(Pool{pool}).record->pg_count();
-    return true;
-  });
-  if (pg_count > kMaxPgCount) {
-    return Error{ErrorCode::kLimitExceeded, "the pools have " + std::to_string(pg_count) +
-                                                " PGs, and the balancer takes at most " + std::to_string(kMaxPgCount)};
+  for (const std::optional<DaemonId> id : ids) {
+    if (const auto index = id ? find_daemon_index(*id) : std::nullopt) indexes.push_back(*index);
   }
-  table.pgs.reserve(pg_count);
-  for (uint32_t index = 0; index < table.pools.size(); ++index) add_pool(table, indexes, records, index);
-  return table;
+  return indexes;
 }
 
-bool PgTable::can_move(const Pg& pg, uint32_t source, uint32_t target) const {
+map::DaemonList PgTable::list_ids(const DaemonIndexes& indexes) const {
+  map::DaemonList ids;
+  ids.reserve(indexes.size());
+  for (const uint32_t index : indexes) ids.emplace_back(daemons[index].id);
+  return ids;
+}
+
+bool PgTable::permits_move(const Pg& pg, uint32_t source, uint32_t target) const {
   const Pool& pool = pools[pg.pool_index];
-  if (!pg.is_movable || pg.is_pinned() || !is_eligible(daemons[target], pool)) return false;
-  map::UsedDomains used_domains(pool.rule);
-  used_domains.try_add(daemons[target].domains);
-  return std::ranges::all_of(pg.daemon_indexes, [&](uint32_t index) {
-    return index == source || used_domains.try_add(daemons[index].domains);
-  });
+  if (source == target || !pool.has_class(daemons[target])) return false;
+  if (pool.fills_sites && !pg.uses_version_1 && !pg.is_pinned &&
+      daemons[source].domains.site != daemons[target].domains.site) {
+    return false;
+  }
+  map::UsedDomains used_domains(pg.uses_version_1 ? pool.version_1_rule : pool.rule);
+  for (const uint32_t index : pg.daemon_indexes) {
+    if (index != source) used_domains.add_domains(daemons[index].domains);
+  }
+  return used_domains.can_add(daemons[target].domains);
 }
 
-void PgTable::move_copy(uint32_t pg_index, uint32_t source, uint32_t target) {
-  std::ranges::replace(pgs[pg_index].daemon_indexes, source, target);
-  pgs[pg_index].has_moved = true;
-  std::erase(daemons[source].pg_indexes, pg_index);
-  daemons[target].pg_indexes.push_back(pg_index);
-}
-
-double PgTable::get_max_deviation() const {
-  double deviation = 0;
-  for (const Daemon& daemon : daemons) deviation = std::max(deviation, std::abs(daemon.get_deviation()));
-  return deviation;
+void PgTable::set_daemons(uint32_t pg_index, const DaemonIndexes& indexes) {
+  Pg& pg = pgs[pg_index];
+  initial_placements.try_emplace(pg_index, pg.daemon_indexes);
+  for (const uint32_t index : pg.daemon_indexes) {
+    if (std::ranges::count(indexes, index) > 0) continue;
+    std::erase(daemons[index].pg_indexes, pg_index);
+    daemons[index].load -= pg.load;
+    daemons[index].free_bytes += pg.bytes;
+  }
+  for (const uint32_t index : indexes) {
+    if (std::ranges::count(pg.daemon_indexes, index) > 0) continue;
+    daemons[index].pg_indexes.push_back(pg_index);
+    daemons[index].load += pg.load;
+    daemons[index].free_bytes -= pg.bytes;
+  }
+  pg.daemon_indexes = indexes;
 }
 
 }  // namespace clustermap::balancer

@@ -1,160 +1,350 @@
 #include "balancer/reweight_plan.h"
 
 #include <algorithm>
-#include <set>
 
-#include "balancer/pg_table.h"
+#include "balancer/copy_mover.h"
+#include "balancer/loads.h"
 #include "map/copies.h"
-#include "map/keys.h"
-#include "map/placement.h"
-#include "map/record_codec.h"
 
 namespace clustermap::balancer {
 namespace {
 
-constexpr int64_t kFractionCount = 4096;
+using Daemons = std::vector<const fb::Daemon*>;
+using PgIndexes = absl::flat_hash_set<uint32_t>;
 
-// Returns the placement in `records` of each PG of `pool` whose override names one of `ids`, unless it is too short.
-std::vector<OverrideChange> list_pool_overrides(const RecordReader& records, const fb::Pool& pool,
-                                                const std::set<uint32_t>& ids) {
-  std::vector<OverrideChange> changes;
-  const map::Topology topology(records, map::to_view(pool.device_class()));
-  records.scan_records(map::make_override_prefix(pool.id()), {}, [&](std::string_view, std::string_view value) {
-    const auto* entry = map::decode_record<fb::Override>(value);
-    const auto is_selected = [&ids](uint32_t id) { return ids.contains(id); };
-    if (entry == nullptr || std::none_of(entry->daemons()->begin(), entry->daemons()->end(), is_selected)) return true;
-    const auto placement = map::locate_pg(records, topology, pool, entry->pg());
-    if (!placement) return true;
-    OverrideChange change{pool.name()->str(), pool.id(), entry->pg(), {}, entry->version(), entry->is_pinned()};
-    for (const std::optional<DaemonId> id : placement->daemons) {
-      if (id) change.daemons.push_back(*id);
-    }
-    if (change.daemons.size() == pool.size()) changes.push_back(std::move(change));
-    return true;
-  });
+// The smallest part of the remaining change that one step makes.
+constexpr double kMinStepFraction = 1.0 / 4096;
+
+// All daemons change in proportion, so that none receives data that it must pass on.
+std::vector<WeightChange> list_weight_changes(const Daemons& daemons, uint64_t final_weight, double fraction) {
+  std::vector<WeightChange> changes;
+  for (const fb::Daemon* daemon : daemons) {
+    const auto distance = static_cast<double>(static_cast<int64_t>(final_weight - daemon->weight()));
+    const uint64_t weight = fraction >= 1 || distance == 0
+                                ? final_weight
+                                : std::max<uint64_t>(1, daemon->weight() + static_cast<int64_t>(distance * fraction));
+    if (weight != daemon->weight()) changes.push_back({daemon->id(), weight, final_weight == 0 && weight != 0});
+  }
   return changes;
 }
 
-// Interleaves the pools, because each has a step limit of its own.
-std::vector<OverrideChange> list_released_overrides(const RecordReader& records, const std::set<uint32_t>& ids) {
-  std::multimap<double, OverrideChange> changes_by_ratio;
-  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
-    const auto* pool = map::decode_record<fb::Pool>(value);
-    if (pool == nullptr) return true;
-    for (double count = 0; OverrideChange & change : list_pool_overrides(records, *pool, ids)) {
-      changes_by_ratio.emplace(++count / pool->pg_count() / pool->size(), std::move(change));
-    }
-    return true;
-  });
-  std::vector<OverrideChange> changes;
-  changes.reserve(changes_by_ratio.size());
-  for (auto& [ratio, change] : changes_by_ratio) changes.push_back(std::move(change));
-  return changes;
+ChangedRecords apply_weight_changes(const RecordReader& records, std::span<const WeightChange> changes) {
+  ChangedRecords changed_records(records);
+  for (const WeightChange& change : changes) {
+    const std::string key = map::make_daemon_key(change.id);
+    fb::DaemonT daemon = map::unpack_record(*map::find_decoded<fb::Daemon>(records, key));
+    daemon.weight = change.weight;
+    changed_records.set_record(key, map::encode_record(daemon));
+  }
+  return changed_records;
 }
 
-// The weights between the current ones, at index 0, and the final one. All daemons change in proportion, so that none
-// receives data that it must pass on. An override holds a PG on its daemon until the weight is 0, so a drain then
-// changes those overrides one by one. Last, the daemons reach the final weight one by one.
-class WeightPath {
+// The PGs of the other pools follow the weights.
+std::vector<const fb::Pool*> list_planned_pools(const RecordReader& records) {
+  std::vector<const fb::Pool*> pools;
+  uint64_t pg_count = 0;
+  for (const fb::Pool* pool : list_pools(records)) {
+    if (pg_count + pool->pg_count() > PgTable::kMaxPgCount) continue;
+    pg_count += pools.emplace_back(pool)->pg_count();
+  }
+  return pools;
+}
+
+class ReweightPlanner {
  public:
-  WeightPath(const RecordReader& records, std::vector<const fb::Daemon*> daemons, uint64_t weight)
-      : records_(records), daemons_(std::move(daemons)), weight_(weight) {}
+  ReweightPlanner(const RecordReader& records, const Usage& usage, Daemons daemons, uint64_t weight)
+      : records_(records),
+        usage_(usage),
+        daemons_(std::move(daemons)),
+        weight_(weight),
+        final_records_(apply_weight_changes(records, list_weight_changes(daemons_, weight, 1))),
+        table_(final_records_, usage, list_planned_pools(records)) {
+    for (const PgTable::Daemon& daemon : table_.daemons) initial_free_bytes_.push_back(daemon.free_bytes);
+    for (const fb::Daemon* daemon : daemons_) previous_weights_[daemon->id()] = daemon->weight();
+    place_copies();
+  }
 
-  int64_t get_last_index() const { return get_first_final_index() - 1 + std::ssize(daemons_); }
+  ReweightStep make_whole_step() const { return make_step(1, list_moved_pgs()); }
+  std::vector<PoolMovement> measure_whole_step() const { return measure_step(final_records_, list_moved_pgs()); }
 
-  // Gives each override that names one of the daemons the placement that its PG has at the final weights.
-  void add_override_changes() {
-    const ChangedRecords final_records = apply_changes(get_last_index());
-    std::set<uint32_t> ids;
-    for (const fb::Daemon* daemon : daemons_) {
-      if (daemon->is_in()) ids.insert(daemon->id());
+  // `movement` is that of the whole step, which it returns if that is within the limits.
+  ReweightStep make_first_step(std::span<const PoolMovement> movement, double step_ratio) const {
+    double fraction = 1;
+    for (const PoolMovement& pool : movement) {
+      fraction = std::min(fraction, static_cast<double>(compute_step_limit(pool.copy_count, step_ratio)) /
+                                        static_cast<double>(std::max<uint64_t>(1, pool.moved_count)));
     }
-    override_changes_ = list_released_overrides(final_records, ids);
-  }
-
-  // Any weight above 0 returns every overridden PG to its daemon. This gives those overrides their current placement.
-  void keep_overridden_placements() {
-    std::set<uint32_t> ids;
-    for (const fb::Daemon* daemon : daemons_) {
-      if (daemon->is_in() && daemon->weight() == 0) ids.insert(daemon->id());
+    if (fraction >= 1) return make_whole_step();
+    // Only the PGs that follow the weights can make a step too large.
+    for (;; fraction /= 2) {
+      std::map<std::string_view, uint64_t> planned_counts;
+      const PgIndexes pg_indexes = select_pgs(fraction, step_ratio, planned_counts);
+      ReweightStep step = make_step(fraction, pg_indexes);
+      const bool is_within_limits = std::ranges::all_of(step.movement, [&](const PoolMovement& pool) {
+        return pool.moved_count <=
+               std::max(compute_step_limit(pool.copy_count, step_ratio), planned_counts[pool.pool_name]);
+      });
+      if (!is_within_limits && fraction > kMinStepFraction) continue;
+      return step.weight_changes.empty() && pg_indexes.empty() ? make_whole_step() : step;
     }
-    if (!ids.empty()) kept_placements_ = list_released_overrides(records_, ids);
   }
 
-  bool has_kept_placements() const { return !kept_placements_.empty(); }
-
-  std::vector<OverrideChange> list_override_changes(int64_t index) const {
-    if (has_kept_placements()) return kept_placements_;
-    // The last step of a drain needs none, because placement ignores a daemon of weight 0 in an override.
-    if (index == get_last_index()) return {};
-    const auto count = std::clamp<int64_t>(index + 1 - kFractionCount, 0, std::ssize(override_changes_));
-    return {override_changes_.begin(), override_changes_.begin() + count};
-  }
-
-  std::vector<WeightChange> list_changes(int64_t index) const {
-    std::vector<WeightChange> changes;
-    for (int64_t final_index = get_first_final_index(); const fb::Daemon* daemon : daemons_) {
-      const auto distance = static_cast<int64_t>(weight_ - daemon->weight());
-      const int64_t fraction = index >= final_index++ ? kFractionCount : std::min(index, kFractionCount - 1);
-      const int64_t change = distance * fraction / kFractionCount;
-      if (change != 0) changes.push_back({daemon->id(), daemon->weight() + change, weight_ == 0 && change != distance});
+  std::optional<ReweightPlan::Overflow> find_overflow() const {
+    std::optional<ReweightPlan::Overflow> overflow;
+    for (const PgTable::Daemon& daemon : table_.daemons) {
+      if (daemon.free_bytes >= 0) continue;
+      const auto [projected_bytes, capacity_bytes] = usage_.daemons.at(daemon.id);
+      const double ratio =
+          (std::max(projected_bytes, usage_.max_ratio * capacity_bytes) - daemon.free_bytes) / capacity_bytes;
+      if (!overflow || ratio > overflow->used_ratio) overflow = {daemon.id, ratio, usage_.max_ratio};
     }
-    return changes;
+    return overflow;
   }
-
-  std::vector<PoolMovement> measure_step(int64_t index) const { return compute_movement(apply_changes(index)); }
 
  private:
-  int64_t get_first_final_index() const { return kFractionCount + std::ssize(override_changes_); }
+  PgIndexes list_moved_pgs() const { return {moved_pg_indexes_.begin(), moved_pg_indexes_.end()}; }
 
-  ChangedRecords apply_changes(int64_t index) const {
-    ChangedRecords changed_records(records_);
-    for (const WeightChange& change : list_changes(index)) {
-      const std::string key = map::make_daemon_key(change.id);
-      fb::DaemonT daemon = map::unpack_record(*map::find_decoded<fb::Daemon>(records_, key));
-      daemon.weight = change.weight;
-      changed_records.set_record(key, map::encode_record(daemon));
+  // Moves only copies that leave a shrinking daemon or reach a growing one, unless others must make room for them.
+  void place_copies() {
+    CopyMover::Scope scope{std::vector<bool>(table_.daemons.size()), std::vector<bool>(table_.daemons.size()), true};
+    for (const fb::Daemon* daemon : daemons_) {
+      const std::optional<uint32_t> index = table_.find_daemon_index(daemon->id());
+      if (!index) continue;
+      const bool is_growing = daemon->weight() < weight_;
+      (is_growing ? scope.corrects_deficit : scope.corrects_excess)[*index] = true;
+      table_.daemons[*index].can_receive = is_growing && daemon->fullness() != fb::Fullness::Full;
     }
-    for (const OverrideChange& change : list_override_changes(index)) {
-      fb::OverrideT entry;
-      entry.is_pinned = change.is_pinned;
-      entry.daemons.assign(change.daemons.begin(), change.daemons.end());
-      changed_records.set_record(map::make_override_key(change.pool_id, change.pg), map::encode_record(entry));
+    for (const Measure measure : {Measure::kPgsWithoutData, Measure::kBytes}) {
+      if (!assign_loads(table_, measure)) continue;
+      CopyMover mover(table_, scope);
+      const auto apply_moves = [&mover](const std::vector<Move>& moves) {
+        for (const Move& move : moves) mover.apply_move(move);
+        return !moves.empty();
+      };
+      for (uint32_t index = 0; index < table_.pgs.size(); ++index) {
+        if (table_.pgs[index].load > 0) follow_computed_placement(mover, scope, index);
+      }
+      if (weight_ == 0) evacuate_daemons(mover);
+      while (apply_moves(mover.find_moves()) ||
+             (measure == Measure::kBytes && apply_moves(mover.find_overflow_moves()))) {
+      }
     }
-    return changed_records;
+    for (const auto& [index, initial] : table_.initial_placements) {
+      if (table_.pgs[index].is_complete && count_planned_copies(index) > 0) moved_pg_indexes_.push_back(index);
+    }
+    std::ranges::sort(moved_pg_indexes_);
+  }
+
+  // A move that the final weights make anyway needs no override.
+  void follow_computed_placement(CopyMover& mover, const CopyMover::Scope& scope, uint32_t pg_index) {
+    const PgTable::Pg& pg = table_.pgs[pg_index];
+    if (!pg.is_complete) return;
+    for (size_t position = 0; position < pg.computed_ids.size(); ++position) {
+      const std::optional<uint32_t> target = table_.find_daemon_index(pg.computed_ids[position]);
+      if (!target || std::ranges::count(pg.daemon_indexes, *target) > 0) continue;
+      const bool is_erasure = table_.pools[pg.pool_index].is_erasure();
+      for (size_t index = 0; index < pg.daemon_indexes.size(); ++index) {
+        const Move move{pg_index, pg.daemon_indexes[index], *target};
+        const bool is_replaced =
+            is_erasure ? index == position : std::ranges::count(pg.computed_ids, table_.daemons[move.source].id) == 0;
+        if (is_replaced && (scope.corrects_excess[move.source] || scope.corrects_deficit[move.target]) &&
+            mover.keeps_balance(move)) {
+          mover.apply_move(move);
+          break;
+        }
+      }
+    }
+  }
+
+  // Takes the largest copies first, because they are the hardest to fit.
+  void evacuate_daemons(CopyMover& mover) {
+    std::vector<std::tuple<float, uint32_t, uint32_t>> copies;
+    for (uint32_t index = 0; index < table_.daemons.size(); ++index) {
+      if (table_.daemons[index].weight > 0) continue;
+      for (const uint32_t pg_index : table_.daemons[index].pg_indexes) {
+        if (table_.pgs[pg_index].load > 0) copies.emplace_back(-table_.pgs[pg_index].load, pg_index, index);
+      }
+    }
+    std::ranges::sort(copies);
+    for (const auto& [negative_load, pg_index, source] : copies) {
+      PgTable::Pg& pg = table_.pgs[pg_index];
+      if (const std::optional<uint32_t> target = pg.is_complete ? mover.find_target(pg_index, source) : std::nullopt) {
+        mover.apply_move({pg_index, source, *target});
+      } else {
+        pg.is_complete = false;  // Too few failure domains remain.
+      }
+    }
+  }
+
+  const PgTable::DaemonIndexes& get_initial_daemons(uint32_t pg_index) const {
+    const auto entry = table_.initial_placements.find(pg_index);
+    return entry == table_.initial_placements.end() ? table_.pgs[pg_index].daemon_indexes : entry->second;
+  }
+
+  size_t count_planned_copies(uint32_t pg_index) const {
+    const PgTable::Pg& pg = table_.pgs[pg_index];
+    return count_moved_copies(*table_.pools[pg.pool_index].record, table_.list_ids(get_initial_daemons(pg_index)),
+                              table_.list_ids(pg.daemon_indexes));
+  }
+
+  // Orders the moved PGs: those that the step's weights move as planned, and last those that only make room.
+  std::vector<uint32_t> rank_moved_pgs(double fraction) const {
+    const ChangedRecords step_records =
+        apply_weight_changes(records_, list_weight_changes(daemons_, weight_, fraction));
+    TopologyChanges changes(step_records);
+    const auto is_selected = [this](uint32_t index) { return previous_weights_.contains(table_.daemons[index].id); };
+    std::array<std::vector<uint32_t>, 3> ranks;
+    for (const uint32_t index : moved_pg_indexes_) {
+      const PgTable::Pg& pg = table_.pgs[index];
+      const fb::Pool& pool = *table_.pools[pg.pool_index].record;
+      const auto computed_ids = map::select_daemons(changes.get_change(pool).current, pool, pg.number);
+      if (count_moved_copies(pool, *computed_ids, table_.list_ids(pg.daemon_indexes)) == 0) {
+        ranks[0].push_back(index);
+      } else {
+        const bool concerns_selection = std::ranges::any_of(get_initial_daemons(index), is_selected) ||
+                                        std::ranges::any_of(pg.daemon_indexes, is_selected);
+        ranks[concerns_selection ? 1 : 2].push_back(index);
+      }
+    }
+    for (const size_t rank : {1, 2}) ranks[0].insert(ranks[0].end(), ranks[rank].begin(), ranks[rank].end());
+    return std::move(ranks[0]);
+  }
+
+  // Takes `fraction` of each pool's moves, and of those only PGs that fit now. Adds their copies to `counts`.
+  PgIndexes select_pgs(double fraction, double step_ratio, std::map<std::string_view, uint64_t>& counts) const {
+    std::vector<double> total_counts(table_.pools.size());
+    for (const uint32_t index : moved_pg_indexes_)
+      total_counts[table_.pgs[index].pool_index] += static_cast<double>(count_planned_copies(index));
+    std::vector<double> free_bytes = initial_free_bytes_;
+    const std::vector<uint32_t> ranked_indexes = rank_moved_pgs(fraction);
+    PgIndexes selected_indexes;
+    // A PG that exceeds the limit by itself has a step of its own. One that does not fit is left to the capacity guard.
+    enum class Attempt : uint8_t { kWithinLimits, kOversized, kOverflowing };
+    for (const Attempt attempt : {Attempt::kWithinLimits, Attempt::kOversized, Attempt::kOverflowing}) {
+      for (const uint32_t index : ranked_indexes) {
+        const PgTable::Pg& pg = table_.pgs[index];
+        const fb::Pool& pool = *table_.pools[pg.pool_index].record;
+        const PgTable::DaemonIndexes& initial = get_initial_daemons(index);
+        uint64_t& count = counts[map::to_view(pool.name())];
+        const uint64_t new_count = count + count_planned_copies(index);
+        const bool fits = std::ranges::all_of(pg.daemon_indexes, [&](uint32_t daemon) {
+          return pg.bytes <= free_bytes[daemon] || std::ranges::count(initial, daemon) > 0;
+        });
+        const bool may_exceed_limit = attempt != Attempt::kWithinLimits && count == 0;
+        if (static_cast<double>(count) >= fraction * total_counts[pg.pool_index] ||
+            (new_count > compute_step_limit(pool, step_ratio) && !may_exceed_limit) ||
+            (!fits && attempt != Attempt::kOverflowing)) {
+          continue;
+        }
+        for (const uint32_t daemon : initial) free_bytes[daemon] += pg.bytes;
+        for (const uint32_t daemon : pg.daemon_indexes) free_bytes[daemon] -= pg.bytes;
+        count = new_count;
+        selected_indexes.insert(index);
+      }
+      if (!selected_indexes.empty()) break;
+    }
+    return selected_indexes;
+  }
+
+  bool names_selected_daemon(const fb::Override* entry) const {
+    return entry != nullptr && std::any_of(entry->daemons()->begin(), entry->daemons()->end(),
+                                           [this](uint32_t id) { return previous_weights_.contains(id); });
+  }
+
+  // Returns the change of its override, if any, by which `step_records` place the PG on `ids`.
+  std::optional<OverrideChange> hold_pg(const ChangedRecords& step_records, const TopologyChange& change,
+                                        const PgTable::Pg& pg, const map::DaemonList& ids, bool must_rewrite) const {
+    const fb::Pool& pool = *table_.pools[pg.pool_index].record;
+    const auto has_ids = [&](const map::DaemonList& other) { return count_moved_copies(pool, other, ids) == 0; };
+    must_rewrite = must_rewrite || !has_ids(map::locate_pg(step_records, change.current, pool, pg.number)->daemons);
+    // Without its own override, a PG of a split could inherit another.
+    if (pg.override_record != nullptr && !pg.is_pinned && pg.number < map::get_placement_pg_count(pool) &&
+        has_ids(*map::select_daemons(change.current, pool, pg.number)) &&
+        (must_rewrite || !has_ids(*map::select_daemons(change.previous, pool, pg.number)))) {
+      return make_override_change(pool, pg.number, pg.override_record, {});
+    }
+    if (!must_rewrite) return std::nullopt;
+    return make_override_change(pool, pg.number, pg.override_record, ids, pg.is_pinned);
+  }
+
+  // The PGs of `pg_indexes` reach their final daemons, and every other complete PG stays where it is.
+  ReweightStep make_step(double fraction, const PgIndexes& pg_indexes) const {
+    ReweightStep step{.weight_changes = list_weight_changes(daemons_, weight_, fraction)};
+    ChangedRecords step_records = apply_weight_changes(records_, step.weight_changes);
+    TopologyChanges changes(step_records);
+    for (uint32_t index = 0; index < table_.pgs.size(); ++index) {
+      const PgTable::Pg& pg = table_.pgs[index];
+      const fb::Pool& pool = *table_.pools[pg.pool_index].record;
+      const TopologyChange& change = changes.get_change(pool);
+      const bool is_moved = pg_indexes.contains(index);
+      if (!is_moved && pg.override_record == nullptr && pg.number < map::get_placement_pg_count(pool) &&
+          (pg.computed_ids.empty() || (fraction < 1 && !change.may_move_pg(pool, pg.number)))) {
+        continue;
+      }
+      // The removal of a daemon changes or deletes the overrides that name it.
+      const bool must_rewrite = weight_ == 0 && fraction >= 1 && names_selected_daemon(pg.override_record);
+      std::optional<OverrideChange> override_change;
+      if (pg.is_complete) {
+        const map::DaemonList ids = table_.list_ids(is_moved ? pg.daemon_indexes : get_initial_daemons(index));
+        override_change = hold_pg(step_records, change, pg, ids, must_rewrite);
+      } else if (must_rewrite && pool.placement_version() == 1) {
+        override_change = make_override_change(pool, pg.number, pg.override_record, {});
+      }
+      if (!override_change) continue;
+      apply_override_change(step_records, *override_change);
+      (needs_new_weights(*override_change) ? step.later_changes : step.earlier_changes).push_back(*override_change);
+    }
+    // A PG of a split must have its own override before its parent's changes.
+    std::ranges::reverse(step.earlier_changes);
+    std::ranges::reverse(step.later_changes);
+    step.movement = measure_step(step_records, pg_indexes);
+    return step;
+  }
+
+  // Places only the PGs that follow the weights, because make_step() fixes the others.
+  std::vector<PoolMovement> measure_step(const ChangedRecords& step_records, const PgIndexes& pg_indexes) const {
+    TopologyChanges changes(step_records);
+    std::vector<PoolMovement> pools;
+    auto planned_pool = table_.pools.begin();
+    for (const fb::Pool* pool : list_pools(records_)) {
+      if (planned_pool == table_.pools.end() || planned_pool->record->id() != pool->id()) {
+        pools.push_back(compute_pool_movement(step_records, changes.get_change(*pool), *pool));
+        continue;
+      }
+      PoolMovement& movement =
+          pools.emplace_back(PoolMovement{pool->name()->str(), uint64_t{pool->pg_count()} * pool->size()});
+      for (uint32_t number = 0, index = planned_pool++->first_pg_index; number < pool->pg_count(); ++number, ++index) {
+        if (!table_.pgs[index].is_complete) {
+          const TopologyChange& change = changes.get_change(*pool);
+          const auto previous = map::locate_pg(records_, change.previous, *pool, number);
+          const auto current = map::locate_pg(step_records, change.current, *pool, number);
+          if (previous && current) add_pg_movement(movement, *pool, previous->daemons, current->daemons);
+        } else if (pg_indexes.contains(index)) {
+          add_pg_movement(movement, *pool, table_.list_ids(get_initial_daemons(index)),
+                          table_.list_ids(table_.pgs[index].daemon_indexes));
+        }
+      }
+    }
+    return pools;
+  }
+
+  bool needs_new_weights(const OverrideChange& change) const {
+    return change.daemons.empty() || std::ranges::any_of(change.daemons, [this](DaemonId id) {
+             const auto entry = previous_weights_.find(id);
+             return entry != previous_weights_.end() && entry->second == 0;
+           });
   }
 
   const RecordReader& records_;
-  std::vector<const fb::Daemon*> daemons_;
-  uint64_t weight_;
-  std::vector<OverrideChange> override_changes_;
-  std::vector<OverrideChange> kept_placements_;  // They apply at every index.
+  const Usage& usage_;
+  const Daemons daemons_;
+  const uint64_t weight_;
+  const ChangedRecords final_records_;
+  PgTable table_;
+  absl::flat_hash_map<uint32_t, uint64_t> previous_weights_;  // By the id of each of `daemons_`.
+  std::vector<double> initial_free_bytes_;                    // By daemon index.
+  std::vector<uint32_t> moved_pg_indexes_;                    // Of the complete PGs. Ascending.
 };
-
-bool exceeds_step_limit(std::span<const PoolMovement> movement, double step_ratio) {
-  return std::ranges::any_of(movement, [step_ratio](const PoolMovement& pool) {
-    return pool.moved_count > compute_step_limit(pool.copy_count, step_ratio);
-  });
-}
-
-// Bisects the path between a step that is within the limits and one that exceeds them.
-void plan_step(const WeightPath& path, double step_ratio, ReweightPlan& plan) {
-  int64_t low_index = 0;
-  int64_t high_index = path.get_last_index();
-  std::vector<PoolMovement> low_movement;
-  std::vector<PoolMovement> high_movement = plan.movement;
-  while (high_index - low_index > 1 && exceeds_step_limit(high_movement, step_ratio)) {
-    const int64_t index = (low_index + high_index) / 2;
-    std::vector<PoolMovement> movement = path.measure_step(index);
-    const bool is_high = exceeds_step_limit(movement, step_ratio);
-    (is_high ? high_index : low_index) = index;
-    (is_high ? high_movement : low_movement) = std::move(movement);
-  }
-  const bool has_progress = std::ranges::any_of(low_movement, [](const auto& pool) { return pool.moved_count > 0; });
-  plan.step_changes = path.list_changes(has_progress ? low_index : high_index);
-  plan.step_override_changes = path.list_override_changes(has_progress ? low_index : high_index);
-  plan.step_movement = std::move(has_progress ? low_movement : high_movement);
-}
 
 int64_t count_added_copies(const PoolMovement& pool) {
   int64_t added_count = 0;
@@ -162,31 +352,30 @@ int64_t count_added_copies(const PoolMovement& pool) {
   return added_count;
 }
 
-bool adds_copies(const PoolMovement& pool) { return count_added_copies(pool) > 0; }
-
-bool does_boot_exceed_step_limit(const RecordReader& records, const std::vector<const fb::Daemon*>& daemons,
-                                 uint64_t weight, double step_ratio) {
+bool does_boot_exceed_step_limit(const RecordReader& records, const Daemons& daemons, uint64_t weight,
+                                 double step_ratio) {
   ChangedRecords booted_records(records);
   for (const fb::Daemon* record : daemons) {
     fb::DaemonT daemon = map::unpack_record(*record);
     daemon.is_in = true;
     booted_records.set_record(map::make_daemon_key(daemon.id), map::encode_record(daemon));
   }
-  const WeightPath path(booted_records, daemons, weight);
-  std::vector<PoolMovement> movement = path.measure_step(path.get_last_index());
+  const std::vector<PoolMovement> movement =
+      compute_movement(apply_weight_changes(booted_records, list_weight_changes(daemons, weight, 1)));
   // The steps of a repair or of a first placement do not wait for each other either.
-  for (PoolMovement& pool : movement) pool.moved_count -= std::max<int64_t>(0, count_added_copies(pool));
-  return exceeds_step_limit(movement, step_ratio);
+  return std::ranges::any_of(movement, [step_ratio](const PoolMovement& pool) {
+    return pool.moved_count - std::max<int64_t>(0, count_added_copies(pool)) >
+           compute_step_limit(pool.copy_count, step_ratio);
+  });
 }
 
 // The weight of a daemon that is out moves nothing until its boot marks it in, so no recovery separates its steps.
 // Removes those from `daemons` if they need more than one step. Returns an error if that removes all.
-Status remove_deferred_daemons(const RecordReader& records, std::vector<const fb::Daemon*>& daemons, uint64_t weight,
-                               double step_ratio) {
+Status remove_deferred_daemons(const RecordReader& records, Daemons& daemons, uint64_t weight, double step_ratio) {
   const auto is_deferred = [weight](const fb::Daemon* daemon) {
     return !daemon->is_in() && daemon->mark_in_on_boot() && daemon->weight() < weight;
   };
-  std::vector<const fb::Daemon*> deferred_daemons;
+  Daemons deferred_daemons;
   std::ranges::copy_if(daemons, std::back_inserter(deferred_daemons), is_deferred);
   if (deferred_daemons.empty() || !does_boot_exceed_step_limit(records, deferred_daemons, weight, step_ratio))
     return {};
@@ -201,37 +390,33 @@ Status remove_deferred_daemons(const RecordReader& records, std::vector<const fb
 
 }  // namespace
 
-Result<ReweightPlan> plan_reweight(const RecordReader& records, std::span<const DaemonId> ids, uint64_t weight,
-                                   double step_ratio) {
-  std::vector<const fb::Daemon*> daemons;
-  std::vector<const fb::Daemon*> failed_daemons;
+Result<ReweightPlan> plan_reweight(const RecordReader& records, const Usage& usage, std::span<const DaemonId> ids,
+                                   uint64_t weight, double step_ratio) {
+  Daemons daemons;
+  Daemons failed_daemons;
   for (const DaemonId id : ids) {
     const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
     if (daemon == nullptr)
       return Error{ErrorCode::kNotFound, "daemon " + std::to_string(id) + " does not exist", "daemons"};
-    if (daemon->weight() != weight) daemons.push_back(daemon);
+    // Overrides may still name a daemon of weight 0.
+    if (daemon->weight() != weight || weight == 0) daemons.push_back(daemon);
     // A daemon in maintenance returns with its copies, so its PGs can become clean without this change.
     const bool is_in_maintenance = daemon->is_in() && !map::find_maintenance_scope(records, *daemon).empty();
     if (daemon->weight() > weight && has_failed(*daemon) && !is_in_maintenance) failed_daemons.push_back(daemon);
   }
   if (const Status status = remove_deferred_daemons(records, daemons, weight, step_ratio); !status)
     return status.error();
-  WeightPath path(records, std::move(daemons), weight);
-  ReweightPlan plan{.movement = path.measure_step(path.get_last_index())};
+  if (daemons.empty()) return ReweightPlan{};
+  const ReweightPlanner planner(records, usage, daemons, weight);
+  ReweightPlan plan{.movement = planner.measure_whole_step(), .overflow = planner.find_overflow()};
   if (failed_daemons.empty()) {
-    if (weight == 0) path.add_override_changes();
-    plan_step(path, step_ratio, plan);
-    if (exceeds_step_limit(plan.step_movement, step_ratio)) path.keep_overridden_placements();
-    if (path.has_kept_placements()) {
-      plan.movement = path.measure_step(path.get_last_index());
-      plan_step(path, step_ratio, plan);
-    }
-    plan.is_repair = std::ranges::any_of(plan.step_movement, adds_copies);
+    plan.step = planner.make_first_step(plan.movement, step_ratio);
+    plan.is_repair =
+        std::ranges::any_of(plan.step.movement, [](const auto& pool) { return count_added_copies(pool) > 0; });
     return plan;
   }
-  const WeightPath repair_path(records, std::move(failed_daemons), weight);
-  plan.step_changes = repair_path.list_changes(repair_path.get_last_index());
-  plan.step_movement = repair_path.measure_step(repair_path.get_last_index());
+  plan.step = failed_daemons == daemons ? planner.make_whole_step()
+                                        : ReweightPlanner(records, usage, failed_daemons, weight).make_whole_step();
   plan.is_repair = true;
   return plan;
 }

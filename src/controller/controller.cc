@@ -7,6 +7,7 @@
 
 #include "base/evidence.h"
 #include "base/generation.h"
+#include "controller/auto_balancer.h"
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
 #include "controller/capacity_guard.h"
@@ -31,7 +32,12 @@ constexpr ServiceTime kScanInterval{1000};
 constexpr std::chrono::milliseconds kMaxTickDuration{200};
 constexpr int64_t kMaxSettingSeconds = 30 * 24 * 3600;
 
-LivenessSettings read_settings(const NodeConfig& config) {
+struct Settings {
+  LivenessSettings liveness;
+  AutoBalancer::Settings balancer;
+};
+
+Settings read_settings(const NodeConfig& config) {
   RoleSettings source = config.controller;
   LivenessSettings settings;
   const auto take_seconds = [&](const std::string& name, std::chrono::seconds& value, int64_t minimum) {
@@ -41,8 +47,11 @@ LivenessSettings read_settings(const NodeConfig& config) {
   take_seconds("beacon_timeout_seconds", settings.beacon_timeout, 25);
   take_seconds("down_out_seconds", settings.down_out_interval, 1);
   take_seconds("flap_delay_seconds", settings.flap_delay, 0);
+  AutoBalancer::Settings balancer;
+  take_seconds("balance_interval_seconds", balancer.interval, 1);
+  balancer.step_percent = source.take_integer("balance_step_percent", balancer.step_percent, 1, 100);
   source.reject_unknown_settings();
-  return settings;
+  return {settings, balancer};
 }
 
 void log_unapplied_commands(const pb::ReplicaEvent& reply) {
@@ -79,11 +88,13 @@ class Controller {
                   .on_routed_message = [this](const pb::RoutedMessage& message) { notices_.add_message(message); }}),
         notices_(loop, std::bind_front(&Controller::add_notices, this)),
         records_(replica_.get_state().records),
-        tracker_(records_, read_settings(config)),
+        tracker_(records_, read_settings(config).liveness),
         status_(
             loop, replica_.get_state(), records_, [this] { return tracker_.list_suspect_daemons(get_service_time()); },
             std::bind_front(&ReplicaClient::send_request, &replica_)),
         capacity_(loop, replica_.get_state()),
+        balancer_(loop, replica_.get_state(), read_settings(config).balancer,
+                  std::bind_front(&CapacityGuard::answer_query, &capacity_)),
         tick_timer_(loop) {
     tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   }
@@ -132,6 +143,7 @@ class Controller {
     peering_.add_epoch(replica_.get_state().records, replica_.get_state().epoch, changed_keys, get_service_time());
     status_.add_epoch(changed_keys, get_service_time());
     capacity_.add_epoch(changed_keys);
+    balancer_.add_epoch(changed_keys, get_service_time());
   }
 
   void add_notice(feed::TimePoint now, const pb::DaemonNoticeBatch::Entry& entry, feed::TimePoint origin_time) {
@@ -186,6 +198,7 @@ class Controller {
       status_.clear_notices();
       peering_.clear_notices();
       capacity_.clear_requests(now);
+      balancer_.restart_interval(now);
     }
     const bool is_scan_due = now >= next_scan_time_;
     if (is_scan_due) {
@@ -221,6 +234,7 @@ class Controller {
   }
 
   void plan_moves(ServiceTime now) {
+    balancer_.advance_time(status_.get_analysis(), now);
     capacity_.set_commands(CapacityGuard::CommandKind::kMarkOut, tracker_.list_mark_outs(now));
     const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);
     capacity_.set_commands(CapacityGuard::CommandKind::kPoolStep,
@@ -228,6 +242,7 @@ class Controller {
   }
 
   void submit_moves() {
+    submit_due_commands(balancer_steps_, balancer_.list_steps());
     submit_due_commands(mark_outs_, capacity_.list_permitted_commands(CapacityGuard::CommandKind::kMarkOut));
     submit_due_commands(pool_steps_, capacity_.list_permitted_commands(CapacityGuard::CommandKind::kPoolStep));
   }
@@ -250,13 +265,13 @@ class Controller {
   void send_warnings(ServiceTime now) {
     pb::GatewayMessage payload;
     pb::ControllerWarnings& message = *payload.mutable_controller_warnings();
-    for (const auto& warnings :
-         {tracker_.list_warnings(now), status_.list_warnings(), peering_.list_warnings(now),
-          slow_paths_.list_warnings(records_, now), pool_stepper_.list_warnings(now), capacity_.list_warnings()}) {
+    for (const auto& warnings : {tracker_.list_warnings(now), status_.list_warnings(), peering_.list_warnings(now),
+                                 slow_paths_.list_warnings(records_, now), pool_stepper_.list_warnings(now),
+                                 capacity_.list_warnings(), balancer_.list_warnings()}) {
       message.mutable_warnings()->Add(warnings.begin(), warnings.end());
     }
-    for (const Pipeline* pipeline :
-         {&failures_, &boots_, &witness_changes_, &mark_outs_, &expiries_, &fullness_changes_, &pool_steps_}) {
+    for (const Pipeline* pipeline : {&failures_, &boots_, &witness_changes_, &mark_outs_, &expiries_,
+                                     &fullness_changes_, &pool_steps_, &balancer_steps_}) {
       pipeline->rejections.append_warning(now, *message.mutable_warnings());
     }
     if (const auto epoch = status_.get_oldest_needed_epoch()) message.set_oldest_needed_epoch(*epoch);
@@ -328,11 +343,12 @@ class Controller {
   SlowPaths slow_paths_;
   StatusMonitor status_;
   CapacityGuard capacity_;
+  AutoBalancer balancer_;
   PeeringTracker peering_{records_, status_.get_table()};
   PoolStepper pool_stepper_;
   BlocklistExpiry blocklist_expiry_;
   Pipeline failures_{BatchSchedule(BatchSchedule::kMaxFailureBatchSize)};
-  Pipeline boots_, witness_changes_, mark_outs_, expiries_, fullness_changes_, pool_steps_;
+  Pipeline boots_, witness_changes_, mark_outs_, expiries_, fullness_changes_, pool_steps_, balancer_steps_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();
   net::Clock::duration service_time_{};

@@ -37,10 +37,15 @@ PoolAnalysis sum_pgs(const PgAnalyzer::Pool& pool, EpochNumber& oldest_needed_ep
 
 }  // namespace
 
-pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis) {
+pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis, bool lists_pg_bytes) {
   pb::ControllerAnswer answer;
   answer.set_expects_reports(analysis.expects_reports);
-  for (const auto& [id, pool] : analysis.pools) *answer.add_pools() = pool.usage;
+  for (const auto& [id, pool] : analysis.pools) {
+    pb::PoolUsage& usage = *answer.add_pools() = pool.usage;
+    if (!lists_pg_bytes || analysis.usage_model == nullptr || !analysis.usage_model->pools.contains(id)) continue;
+    const std::vector<float>& copy_bytes = analysis.usage_model->pools.at(id).copy_bytes;
+    usage.mutable_pg_copy_bytes()->Assign(copy_bytes.begin(), copy_bytes.end());
+  }
   answer.mutable_daemons()->Assign(analysis.daemons.begin(), analysis.daemons.end());
   return answer;
 }

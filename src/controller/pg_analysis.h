@@ -29,7 +29,7 @@ struct PgAnalysis {
   EpochNumber oldest_needed_epoch = UINT64_MAX;
 };
 
-pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis);
+pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis, bool lists_pg_bytes = false);
 
 // Keeps the state of every PG, and examines one again only if its placement, one of its daemons or its primary's
 // report has changed. Does no I/O.

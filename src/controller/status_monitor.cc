@@ -54,12 +54,12 @@ void StatusMonitor::track_unpeered_pgs(std::span<const PlacementVersion> version
 // One analysis answers every query about usage, and one about risks, a command's if there is one.
 void StatusMonitor::start_analysis() {
   if (is_analysis_running_ || is_suspended_ || !listening_start_) return;
-  std::vector<uint64_t> usage_query_ids;
+  std::vector<std::pair<uint64_t, bool>> usage_query_ids;  // With `lists_pg_bytes`.
   const pb::ControllerQuery* risk_query = nullptr;
   for (const auto& [query, on_answer] : queries_) {
     if (query.min_epoch() > state_.epoch) continue;
     if (query.lists_usage()) {
-      usage_query_ids.push_back(query.query_id());
+      usage_query_ids.emplace_back(query.query_id(), query.lists_pg_bytes());
     } else if (risk_query == nullptr || (query.needs_evidence() && !risk_query->needs_evidence())) {
       risk_query = &query;
     }
@@ -97,7 +97,12 @@ void StatusMonitor::start_analysis() {
         pg_reader_.set_analysis(analysis_, epoch, map::read_capacity_thresholds(records_).full_percent / 100.0);
         resume_time_ = now_ + std::min<ServiceTime>(kIdleTimeFactor * (now_ - start_time), std::chrono::seconds(1));
         if (query) send_answer(query->query_id(), std::move(result.second));
-        for (const uint64_t id : usage_query_ids) send_answer(id, make_usage_answer(analysis_));
+        // A plan waits for the reports that a new leader lacks.
+        const bool has_sizes = analysis_.usage_model == nullptr || analysis_.usage_model->is_complete;
+        for (const auto& [id, lists_pg_bytes] : usage_query_ids) {
+          send_answer(id, lists_pg_bytes && !has_sizes ? std::nullopt
+                                                       : std::optional(make_usage_answer(analysis_, lists_pg_bytes)));
+        }
         start_analysis();
       });
 }

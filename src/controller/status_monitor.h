@@ -52,6 +52,7 @@ class StatusMonitor {
   void advance_time(ServiceTime now);
 
   const StatusTable& get_table() const { return table_; }
+  const PgAnalysis& get_analysis() const { return analysis_; }
   // Null before the first analysis.
   const std::shared_ptr<const UsageModel>& get_usage_model() const { return analysis_.usage_model; }
   // Whether every PG of the pool was reported clean, where its data belongs, at `min_epoch` or later.

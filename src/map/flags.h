@@ -1,10 +1,16 @@
 #pragma once
 
+#include <array>
+
 #include "map/keys.h"
 #include "map/racks.h"
 #include "map/record_codec.h"
 
 namespace clustermap::map {
+
+// Lets the leader run the balancer, while no flag of kBalancerStopFlags is set. Its only scope is the cluster.
+inline constexpr std::string_view kAutoBalanceFlag = "autobalance";
+inline constexpr std::array<std::string_view, 3> kBalancerStopFlags = {"pause", "nobackfill", "norecover"};
 
 // From this `recent_down_count` on, the controller delays the boot of a daemon.
 inline constexpr uint32_t kFlapCountThreshold = 3;

@@ -56,6 +56,9 @@ class ModeledDisks:
         pg_count = self.member.get("/v1/pools/a?consistency=linearizable").json["item"]["pg_count"]
         return [self.member.get(f"/v1/placement?pool=a&pg={pg}").json["daemons"] for pg in range(pg_count)]
 
+    def get_pg_bytes(self, pg: int) -> int:
+        return self.copy_bytes * self.PG_COUNT // len(self._holder_ids)
+
     def stop_daemon(self, daemon_id: int) -> None:
         self._stopped_ids = self._stopped_ids | {daemon_id}
 
@@ -73,14 +76,14 @@ class ModeledDisks:
         return len(usage.get("daemons", [])) == len(self._connections) and preview.status == 409
 
     def _send_reports(self, epoch: int, placements: list[list[int]]) -> None:
-        copy_bytes, stopped_ids = self.copy_bytes * self.PG_COUNT // len(self._holder_ids), self._stopped_ids
+        sizes, stopped_ids = [self.get_pg_bytes(pg) for pg in range(len(self._holder_ids))], self._stopped_ids
         pgs = [
-            {"pool_id": 1, "pg": pg, "byte_count": copy_bytes, "complete_daemon_ids": set(ids) - stopped_ids}
+            {"pool_id": 1, "pg": pg, "byte_count": sizes[pg], "complete_daemon_ids": set(ids) - stopped_ids}
             | {"state": "CLEAN" if ids == placements[pg] and stopped_ids.isdisjoint(ids) else "DEGRADED"}
             for pg, ids in enumerate(self._holder_ids)
         ]
         for daemon_id, connection in self._connections.items():
-            used_bytes = copy_bytes * sum(daemon_id in ids for ids in self._holder_ids)
+            used_bytes = sum(size for size, ids in zip(sizes, self._holder_ids) if daemon_id in ids)
             report = {"epoch": epoch, "pgs": pgs, "used_bytes": used_bytes, "capacity_bytes": self.CAPACITY_BYTES}
             notice = {"shutdown": True} if daemon_id in stopped_ids else {"status_report": report}
             connection.send_request(notice=notice)

@@ -358,6 +358,13 @@ class Client(Transport):
             raise NotFoundError({"error": {"code": "not_found", "message": message}})
         return Item(epoch=page["epoch"], hash=page["hash"], stale=page["stale"], item=page["items"][0])
 
+    def advise_pg_counts(
+        self, pool: str | None = None, copies_per_daemon: int | None = None, data_percent: int | None = None
+    ) -> responses.PgAdvice:
+        """Recommends a PG count for `pool`, or for each pool."""
+        parameters = {"pool": pool, "copies_per_daemon": copies_per_daemon, "data_percent": data_percent}
+        return cast(responses.PgAdvice, self.read_json("/v1/pg-advice", parameters, _REPORT_WAIT_S))
+
     def add_member(self, member_id: int, address: str, request_id: str | None = None) -> Result:
         return cast(Result, self.send_write("POST", "/v1/members", {"id": member_id, "address": address}, request_id))
 

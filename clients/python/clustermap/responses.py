@@ -567,10 +567,31 @@ class PoolMovement(TypedDict):
     copy_changes: list[CopyChange]
 
 
+class PoolAdvice(TypedDict):
+    pool: str
+    pg_count: int
+    recommended_pg_count: int
+    ideal_pg_count: int
+    daemon_count: int
+    data_percent: float
+    reason: str
+
+
+class PgAdvice(State):
+    pools: list[PoolAdvice]
+
+
+class Overflow(TypedDict):
+    id: int
+    used_percent: float
+    limit_percent: int
+
+
 class ReweightPlan(State):
     movement: list[PoolMovement]
     step_movement: list[PoolMovement]
     is_repair: bool
+    overflow: NotRequired[Overflow]
     commands: list[commands.Command]
 
 
@@ -579,6 +600,11 @@ class BalancePlan(State):
     move_count: int
     deviation: float
     final_deviation: float
+    counts_bytes: NotRequired[bool]
+    primary_change_count: NotRequired[int]
+    primary_deviation: NotRequired[float]
+    final_primary_deviation: NotRequired[float]
+    blocked_pin_count: NotRequired[int]
     step_move_count: int
     step_movement: list[PoolMovement]
     commands: list[commands.Command]

@@ -8,14 +8,14 @@ from typing import Any
 
 from clustermap import RejectedError, UnavailableError
 from clustermapctl import arguments as shared
-from clustermapctl import capacity, selection, values
+from clustermapctl import selection, values
 from clustermapctl.operation import Argument, Invocation, Operation, UsageError
-from clustermapctl.output import format_count, print_diagnostic
+from clustermapctl.output import format_count, format_table, print_diagnostic
 from clustermapctl.writes import confirm_action
 
 _DEFAULT_STEP_PERCENT = 5
 _POLL_INTERVAL_S = 1
-_PLAN_WAIT_S = 20
+_PLAN_WAIT_S = 120
 # A concurrent change can invalidate a plan.
 _MAX_REJECTION_COUNT = 5
 
@@ -63,11 +63,6 @@ def _wait_before_step(invocation: Invocation, completed_step_count: int) -> None
     time.sleep(invocation.options.pause)
 
 
-def _check_capacity(invocation: Invocation, reader: capacity.UsageReader, movement: list[Any]) -> None:
-    if not invocation.options.force:
-        capacity.check_capacity(reader.read_usage(movement), movement, invocation.client.list_pools()["items"])
-
-
 def _make_batch(invocation: Invocation, commands: list[Any]) -> Any:
     return {"type": "batch", "commands": commands} | ({"force": True} if invocation.options.force else {})
 
@@ -84,30 +79,65 @@ def _read_plan(invocation: Invocation, path: str = "/v1/balance", **parameters: 
     return invocation.client.read_json(path, parameters, _PLAN_WAIT_S)
 
 
-def run_balancer(invocation: Invocation) -> Any:
-    plan = _read_plan(invocation)
-    summary = {name: plan[name] for name in ("copy_count", "move_count", "deviation", "final_deviation")}
-    summary["step_count"] = math.ceil(plan["move_count"] / max(1, plan["step_move_count"]))
-    if invocation.options.dry_run or not plan["commands"]:
-        return summary | {"status": "dry_run" if invocation.options.dry_run else "applied"}
-    confirm_action(invocation, f"balancing moves {plan['move_count']} of {plan['copy_count']} PG copies")
-    move_count = step_count = rejection_count = 0
-    usage_reader = capacity.UsageReader(invocation.client.get_usage)
+def _apply_steps(
+    invocation: Invocation, read_plan: Callable[[], Any], plan: Any, record_step: Callable[[int, Any], None]
+) -> tuple[int, Any]:
+    """Plans each step on the current map, so a repeated command continues where the previous one ended.
+
+    Calls `record_step` with the number and the plan of each applied step. Returns their count and the last plan.
+    """
+    step_count = rejection_count = 0
     while plan["commands"] and step_count != invocation.options.steps:
-        _wait_before_step(invocation, step_count)
-        plan = _read_plan(invocation)
-        _check_capacity(invocation, usage_reader, plan["step_movement"])
+        if not plan.get("is_repair"):
+            _wait_before_step(invocation, step_count)
+            if invocation.client.get_status()["epoch"] != plan["epoch"] and not (plan := read_plan())["commands"]:
+                break
         try:
             _apply_commands(invocation, plan["commands"])
-            move_count += plan["step_move_count"]
-            step_count += 1
-            print_diagnostic(f"step {step_count}: moving {plan['step_move_count']} of {plan['move_count']} copies")
         except RejectedError:
             if (rejection_count := rejection_count + 1) > _MAX_REJECTION_COUNT:
                 raise
-        plan = _read_plan(invocation)
-    totals = {"move_count": move_count, "step_count": step_count, "final_deviation": plan["deviation"]}
-    return summary | totals | {"status": "applied"}
+        else:
+            step_count, rejection_count = step_count + 1, 0
+            record_step(step_count, plan)
+        plan = read_plan()
+        # The balancer leaves the PGs that are recovering.
+        if not plan["commands"] and step_count != invocation.options.steps and _wait_for_recovery(invocation):
+            plan = read_plan()
+    return step_count, plan
+
+
+def _estimate_balance_step_count(plan: Any) -> int:
+    if not plan["commands"]:
+        return 0
+    change_count: int = plan["move_count"] + plan.get("primary_change_count", 0)
+    step_change_count: int = plan["step_move_count"] or len(plan["commands"])
+    return max(1, math.ceil(change_count / step_change_count))
+
+
+def run_balancer(invocation: Invocation) -> Any:
+    options = invocation.options
+    read_plan = functools.partial(_read_plan, invocation, pool=options.pool, by=options.by)
+    plan = read_plan()
+    omitted_names = ("epoch", "hash", "stale", "step_move_count", "step_movement", "commands")
+    summary = {name: value for name, value in plan.items() if name not in omitted_names}
+    summary["step_count"] = _estimate_balance_step_count(plan)
+    if options.dry_run or not plan["commands"]:
+        return summary | {"status": "dry_run" if options.dry_run else "applied"}
+    confirm_action(invocation, f"balancing moves {plan['move_count']} of {plan['copy_count']} PG copies")
+    totals = {"move_count": 0, "primary_change_count": 0}
+
+    def record_step(number: int, step: Any) -> None:
+        totals["move_count"] += step["step_move_count"]
+        if step["move_count"]:
+            print_diagnostic(f"step {number}: moving {step['step_move_count']} of {step['move_count']} copies")
+        else:
+            totals["primary_change_count"] += len(step["commands"])
+            print_diagnostic(f"step {number}: changing the primaries of {format_count(len(step['commands']), 'PG')}")
+
+    step_count, plan = _apply_steps(invocation, read_plan, plan, record_step)
+    deviations = {f"final_{name}": plan.get(name) for name in ("deviation", "primary_deviation")}
+    return summary | totals | deviations | {"step_count": step_count, "status": "applied"}
 
 
 def _count_moved_pgs(movement: list[Any]) -> int:
@@ -122,18 +152,38 @@ def _estimate_step_count(invocation: Invocation, plan: Any) -> int:
     return math.ceil(max(2, *counts))
 
 
+def _check_whole_change(invocation: Invocation, ids: list[int], weight: float) -> None:
+    """The guards judge the whole change, which small steps would pass unnoticed."""
+    reweights = [{"type": "daemon.reweight", "id": daemon_id, "weight": weight} for daemon_id in ids]
+    try:
+        invocation.client.preview_command(_make_batch(invocation, reweights))
+    except RejectedError as error:
+        # That verdict is about the weights alone, without the plan's overrides.
+        if error.response["error"].get("field") != "capacity":
+            raise
+
+
+def _check_overflow(invocation: Invocation, plan: Any) -> None:
+    if (overflow := plan.get("overflow")) and not invocation.options.force:
+        message = (
+            f"daemon {overflow['id']} would be {math.ceil(overflow['used_percent'])}% full, and the limit is "
+            f"{overflow['limit_percent']}%; add capacity to its failure domain, or pass --force"
+        )
+        error = {"code": "unsafe_change", "message": message, "field": "capacity", "retryable": False}
+        raise RejectedError({"error": error})
+
+
 def reweight_in_steps(invocation: Invocation) -> Any:
-    """Plans each step on the current map, so a repeated command continues where the previous one ended."""
     options, weight = invocation.options, vars(invocation.options).get("weight", 0)
     ids = selection.list_selected_ids(invocation)
-    id_list = ",".join(map(str, ids))
-    read_plan = functools.partial(_read_plan, invocation, "/v1/reweight", daemons=id_list, weight=weight)
-    # The guards judge the whole change, which small steps would pass unnoticed.
-    reweights = [{"type": "daemon.reweight", "id": daemon_id, "weight": weight} for daemon_id in ids]
-    invocation.client.preview_command(_make_batch(invocation, reweights))
+
+    def read_plan() -> Any:
+        next_plan = _read_plan(invocation, "/v1/reweight", daemons=",".join(map(str, ids)), weight=weight)
+        _check_overflow(invocation, next_plan)
+        return next_plan
+
+    _check_whole_change(invocation, ids, weight)
     plan = read_plan()
-    usage_reader = capacity.UsageReader(invocation.client.get_usage)
-    _check_capacity(invocation, usage_reader, plan["movement"])
     moved_count, estimated_count = _count_moved_pgs(plan["movement"]), _estimate_step_count(invocation, plan)
     summary = {"daemon_count": len(ids), "moved_pg_count": moved_count, "step_count": estimated_count}
     if options.dry_run:
@@ -141,19 +191,23 @@ def reweight_in_steps(invocation: Invocation) -> Any:
     if plan["commands"]:
         description = f"weight {weight:g} for {format_count(len(ids), 'daemon')}"
         confirm_action(invocation, f"{description} moves {format_count(moved_count, 'PG')}")
-    moved_count = step_count = 0
-    while plan["commands"] and step_count != options.steps:
-        if not plan["is_repair"]:
-            _wait_before_step(invocation, step_count)
-            plan = read_plan()
-        _check_capacity(invocation, usage_reader, plan["step_movement"])
-        _apply_commands(invocation, plan["commands"])
-        step_count += 1
-        moved_count += (count := _count_moved_pgs(plan["step_movement"]))
-        print_diagnostic(f"step {step_count} of about {estimated_count}: moving {format_count(count, 'PG')}")
-        plan = read_plan()
-    totals = {"moved_pg_count": moved_count, "step_count": step_count}
+    moved_counts = []
+
+    def record_step(number: int, step: Any) -> None:
+        moved_counts.append(_count_moved_pgs(step["step_movement"]))
+        print_diagnostic(f"step {number} of about {estimated_count}: moving {format_count(moved_counts[-1], 'PG')}")
+
+    step_count, _ = _apply_steps(invocation, read_plan, plan, record_step)
+    totals = {"moved_pg_count": sum(moved_counts), "step_count": step_count}
     return summary | totals | {"status": "applied", "is_recovered": _wait_for_recovery(invocation)}
+
+
+def advise_pg_counts(invocation: Invocation) -> Any:
+    return invocation.client.advise_pg_counts(**invocation.get_fields())
+
+
+def render_advice(advice: Any) -> list[str]:
+    return format_table(advice["pools"], "pool pg_count recommended_pg_count daemon_count data_percent reason")
 
 
 def _describe_steps(summary: Any, noun: str, count: int) -> str:
@@ -162,10 +216,17 @@ def _describe_steps(summary: Any, noun: str, count: int) -> str:
 
 
 def render_balance(summary: Any) -> list[str]:
-    return [
+    unit = "times a PG's bytes" if summary.get("counts_bytes") else "PGs"
+    lines = [
         _describe_steps(summary, f"of {summary['copy_count']} PG copies", summary["move_count"]),
-        f"largest distance from the mean: {summary['deviation']} PGs before, {summary['final_deviation']} after",
+        f"largest distance from a daemon's share: {summary['deviation']} {unit} before, "
+        f"{summary['final_deviation']} after",
     ]
+    if summary.get("primary_deviation") is not None:  # Release 0.5 does not balance primaries.
+        lines.append(f"the same for primaries: {summary['primary_deviation']}, {summary['final_primary_deviation']}")
+    if summary.get("blocked_pin_count"):
+        lines.append(f"{format_count(summary['blocked_pin_count'], 'PG')} must stay pinned for lack of space")
+    return lines
 
 
 def render_reweight(summary: Any) -> list[str]:
@@ -212,11 +273,31 @@ _STEP_OPTIONS = _list_step_options()
 
 OPERATIONS = [
     Operation(
-        "balance run", "Even out the daemons' PG counts with overrides, in steps", "GET /v1/balance",
-        _STEP_OPTIONS, run_balancer, render_balance,
+        "balance run", "Even out the daemons' data and primaries with overrides, in steps", "GET /v1/balance",
+        [
+            Argument("--pool", "only this pool (default: the sum over all pools)", metavar="NAME"),
+            Argument(
+                "--by", "bytes (default) or pgs, each followed by the primaries, or only primaries",
+                choices=("bytes", "pgs", "primaries"),
+            ),
+            *_STEP_OPTIONS,
+        ],
+        run_balancer, render_balance,
     ),
     Operation(
-        "daemon drain", "Lower the weight of daemons to 0, in steps", "GET /v1/reweight",
+        "pool advise", "Recommend a PG count for each pool, or for one", "GET /v1/pg-advice",
+        [
+            Argument("pool", "only this pool", nargs="?"),
+            shared.make_integer("--copies-per-daemon", "the PG copies that a daemon should have (default: 100)", True),
+            Argument(
+                "--data-percent", "the share of its daemons' data that POOL will hold (default: as reported)",
+                type=_parse_percent, metavar="N",
+            ),
+        ],
+        advise_pg_counts, render_advice,
+    ),
+    Operation(
+        "daemon drain", "Move all data off daemons and lower their weight to 0, in steps", "GET /v1/reweight",
         [*selection.ARGUMENTS, *_STEP_OPTIONS], reweight_in_steps, render_reweight,
     ),
     Operation(

@@ -36,16 +36,22 @@ class InterruptibleRecords final : public RecordReader {
 }  // namespace
 
 Status Planner::add_plan(const std::string& principal, RecordSet records, PlanFunction make_plan,
-                         ResultHandler on_result) {
+                         ResultHandler on_result, Preparation prepare) {
   if (plans_.size() >= kMaxPlanCount && std::ranges::count(plans_, principal, &Plan::principal) > 0) {
     return Error{ErrorCode::kOverloaded, fmt::format("{} plans are already in progress", plans_.size())};
   }
-  plans_.push_back({principal, std::move(records), std::move(make_plan), std::move(on_result)});
+  plans_.push_back({principal, std::move(records), std::move(make_plan), std::move(on_result), std::move(prepare)});
   if (plans_.size() == 1) start_plan();
   return {};
 }
 
 void Planner::start_plan() {
+  const Preparation prepare = std::move(plans_.front().prepare);
+  if (!prepare) return run_plan();
+  prepare([this](const Status& status) { status ? run_plan() : finish_plan(status.error()); });
+}
+
+void Planner::run_plan() {
   is_interrupted_ = false;
   start_time_ = net::Clock::now();
   timer_.start_periodic(kTimeoutCheckInterval, [this] {

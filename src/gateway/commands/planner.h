@@ -16,6 +16,9 @@ class Planner {
   // Runs on the planner's thread, so it must use only what it owns. A read of `records` throws once it is interrupted.
   using PlanFunction = std::function<Result<Response>(const RecordReader& records)>;
   using ResultHandler = std::function<void(Result<Response>)>;
+  // Runs on the event loop when it is the plan's turn, and calls its argument once, so that only one plan at a time
+  // fetches further inputs.
+  using Preparation = std::function<void(std::function<void(Status)>)>;
 
   struct Timeouts {
     std::chrono::milliseconds contended = std::chrono::seconds(20);  // While another plan waits.
@@ -26,7 +29,8 @@ class Planner {
   ~Planner() { is_interrupted_ = true; }
 
   // Returns `overloaded` if too many plans are in progress, unless `principal` has none of them.
-  Status add_plan(const std::string& principal, RecordSet records, PlanFunction make_plan, ResultHandler on_result);
+  Status add_plan(const std::string& principal, RecordSet records, PlanFunction make_plan, ResultHandler on_result,
+                  Preparation prepare = nullptr);
 
  private:
   struct Plan {
@@ -34,9 +38,11 @@ class Planner {
     RecordSet records;
     PlanFunction make_plan;
     ResultHandler on_result;
+    Preparation prepare;
   };
 
   void start_plan();
+  void run_plan();
   void finish_plan(std::optional<Result<Response>> result);
   Error make_interruption_error() const;
 

@@ -25,7 +25,7 @@ std::vector<Route> make_routes(Components& parts) {
   const UsageServices usage{parts.replica, parts.controller, parts.background};
   const StorageServices storage{parts.config, parts.replica, parts.controller,
                                 parts.relays, parts.tls,     parts.storage_thread};
-  const PlanServices plans{parts.replica, parts.planner};
+  const PlanServices plans{parts.replica, parts.planner, parts.controller};
   const InstanceServices instances{parts.replica, parts.instances};
   const BackupServices backups{parts.config, parts.replica, parts.backup_thread};
   const SubscriberServices subscribers{parts.config, parts.replica, parts.relays, parts.background};
@@ -63,7 +63,11 @@ std::vector<Route> make_routes(Components& parts) {
        bind_front(handle_list_pgs, storage),
        {"pool", "pg", "state", "daemon", "limit", "cursor"}},
       {"GET /v1/metrics", kToken, bind_front(handle_get_storage_metrics, storage)},
-      {"GET /v1/balance", kPlacement, bind_front(handle_plan_balance, plans), {"step_percent"}},
+      {"GET /v1/balance", kPlacement, bind_front(handle_plan_balance, plans), {"pool", "by", "step_percent"}},
+      {"GET /v1/pg-advice",
+       kPlacement,
+       bind_front(handle_advise_pg_counts, plans),
+       {"pool", "copies_per_daemon", "data_percent"}},
       {"GET /v1/reweight", kPlacement, bind_front(handle_plan_reweight, plans), {"daemons", "weight", "step_percent"}},
       {"GET /v1/barrier",
        kPlacement,

@@ -74,7 +74,7 @@ RouteHandler<const StorageServices> handle_list_pgs;
 RouteHandler<const StorageServices> handle_get_storage_metrics;
 
 // balance.cc
-RouteHandler<const PlanServices> handle_plan_balance, handle_plan_reweight;
+RouteHandler<const PlanServices> handle_plan_balance, handle_plan_reweight, handle_advise_pg_counts;
 
 // instances.cc
 RouteHandler<const InstanceServices> handle_get_instance;

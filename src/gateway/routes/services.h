@@ -95,6 +95,7 @@ struct StorageServices {
 struct PlanServices {
   const ReplicaClient& replica;
   Planner& planner;
+  ControllerQueries& controller;
 };
 
 struct InstanceServices {

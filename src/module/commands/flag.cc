@@ -1,4 +1,5 @@
 #include "map/copies.h"
+#include "map/flags.h"
 #include "module/commands/evidence_guard.h"
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
@@ -43,6 +44,8 @@ Status keep_other_owner(Transaction& transaction, const Command& command, std::s
 }
 
 Status set_flag(Transaction& transaction, const Command& command) {
+  if (command.fields.get_text("flag") == map::kAutoBalanceFlag && command.fields.get_text("scope") != kClusterScope)
+    return make_error(kFailedPrecondition, "scope", "the flag autobalance needs the scope cluster");
   return store_flag(transaction, command, command.fields.get_text("flag"), /*is_maintenance=*/false);
 }
 

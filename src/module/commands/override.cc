@@ -1,5 +1,6 @@
 #include "map/acting_sets.h"
 #include "map/copies.h"
+#include "map/flags.h"
 #include "module/commands/table.h"
 #include "module/invariants.h"
 
@@ -59,6 +60,18 @@ Status remove_override(Transaction& transaction, const Command& command) {
                                               "the override of pg ", pg, " in pool ", pool_name);
 }
 
+// The flags may have changed since the controller planned the step.
+Status balance_override(Transaction& transaction, const Command& command) {
+  if (!transaction.find_record(map::make_flag_key(map::kAutoBalanceFlag, "cluster")))
+    return make_error(kFailedPrecondition, "", "the flag autobalance is not set");
+  for (const std::string_view flag : map::kBalancerStopFlags) {
+    if (transaction.seek_key(map::make_flag_key(flag, "")))
+      return make_error(kFailedPrecondition, "", "the flag ", flag, " is set");
+  }
+  return command.fields.has_member("daemons") ? set_override(transaction, command)
+                                              : remove_override(transaction, command);
+}
+
 void estimate_set_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
   estimate.add_references(fields.get_member("daemons").children.size());
   if (fields.has_member("pinned")) estimate.add_references(4 * fields.get_member("daemons").children.size() + 11);
@@ -92,6 +105,12 @@ constexpr Field kSetFields[] = {
      kOptional},
 };
 
+constexpr Field kBalanceFields[] = {
+    kSetFields[0],
+    kSetFields[1],
+    {"daemons", kOverrideDaemons, "Daemon ids, primary first. Without them, the override is removed", kOptional},
+};
+
 constexpr CommandType kOverrideTypes[] = {
     {.name = "override.set",
      .role = Role::kOperator,
@@ -110,6 +129,16 @@ constexpr CommandType kOverrideTypes[] = {
      .apply_command = remove_override,
      .estimate_fuel = [](const RecordReader&, const JsonValue&,
                          FuelEstimate& estimate) { estimate.add_references(1); }},
+    {.name = "override.balance",
+     .role = Role::kController,
+     .summary = "Set or remove an override for the balancer on the leader",
+     .fields = kBalanceFields,
+     .apply_command = balance_override,
+     .estimate_fuel =
+         [](const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
+           estimate.add_references(2 + map::kBalancerStopFlags.size());
+           if (fields.has_member("daemons")) estimate_set_fuel(records, fields, estimate);
+         }},
 };
 
 }  // namespace

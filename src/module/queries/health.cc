@@ -1,4 +1,5 @@
 // Warnings about the map. The gateway polls them, so they come from counters and indexes, not from a daemon scan.
+#include "map/flags.h"
 #include "map/placement_rule.h"
 #include "module/capacity.h"
 #include "module/failure_domains.h"
@@ -116,7 +117,9 @@ Status read_health(const Query& query) {
   RETURN_IF_ERROR(write_pool_warnings(query));
   write_daemon_warnings(query);
   write_tombstone_warning(query);
-  for (const std::string_view name : map::kFlagNames) write_flag_warnings(query, name);
+  for (const std::string_view name : map::kFlagNames) {
+    if (name != map::kAutoBalanceFlag) write_flag_warnings(query, name);
+  }
   query.writer.end_array();
   return {};
 }

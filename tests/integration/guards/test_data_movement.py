@@ -6,8 +6,6 @@ import threading
 
 import pytest
 
-from clustermap import RejectedError
-from clustermapctl.capacity import check_capacity
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.subscribers import create_daemon, expect_event, send_hello
@@ -69,11 +67,8 @@ def test_drain_releases_overridden_pgs_in_steps(ctl):
 
 def test_fill_returns_overridden_pgs_only_within_the_step_limit(ctl):
     override_pgs_with_daemon_0(ctl, pg_stride=4)
-    initial_copies = list_copies(ctl)
-    ctl.run_command("daemon drain 0 --step 100 --yes")
-    ctl.run_command("daemon fill 0 --weight 4 --step 50 --yes")
-    assert list_copies(ctl) == initial_copies
-    ctl.run_command("daemon drain 0 --step 100 --yes")
+    # The overrides still name the daemon, so any weight above 0 would return all their PGs.
+    ctl.run_command("daemon reweight 0 0")
     test_no_step_moves_more_than_its_share_of_any_pool(ctl, "daemon fill 0 --weight 16", 5)
 
 
@@ -181,37 +176,3 @@ def test_repeated_drain_moves_nothing_until_every_pg_is_clean(reporting_cluster)
     disks.report_state("CLEAN")
     assert "every PG is clean" in ctl.run_command(arguments).stdout
     assert list_weights(ctl) == [0] + [1] * 8
-
-
-def test_capacity_counts_each_pool_with_its_own_pg_size():
-    counts = {"clean_pg_count": 10, "degraded_pg_count": 0, "inactive_pg_count": 0}
-    usage = {
-        "pools": [{"name": "large", "used_bytes": 1000} | counts, {"name": "small", "used_bytes": 10} | counts],
-        "daemons": [{"id": 7, "used_bytes": 850, "capacity_bytes": 1000}],
-    }
-
-    def make_movement(*changes):
-        return [
-            {"pool": pool, "copy_count": 10, "copy_changes": [{"id": 7, "count": count}]}
-            for pool, count in zip(("large", "small"), changes)
-        ]
-
-    check_capacity(usage, make_movement(0, 5))
-    with pytest.raises(RejectedError, match="daemon 7 would be 94% full"):
-        check_capacity(usage, make_movement(1, -6))
-
-
-def test_capacity_counts_an_erasure_shard_as_a_fraction_of_its_pg():
-    counts = {"clean_pg_count": 10, "degraded_pg_count": 0, "inactive_pg_count": 0}
-    usage = {
-        "pools": [{"name": "cold", "used_bytes": 4000} | counts],
-        "daemons": [{"id": 7, "used_bytes": 700, "capacity_bytes": 1000}],
-    }
-    pools = [{"name": "cold", "erasure": {"k": 4, "m": 2}}]
-
-    def make_movement(count):
-        return [{"pool": "cold", "copy_count": 60, "copy_changes": [{"id": 7, "count": count}]}]
-
-    check_capacity(usage, make_movement(1), pools)
-    with pytest.raises(RejectedError, match="daemon 7 would be 100% full"):
-        check_capacity(usage, make_movement(3), pools)

@@ -64,11 +64,38 @@ class BalancerTest : public testing::Test {
     return deviations;
   }
 
+  std::map<DaemonId, double> sum_bytes() {
+    std::map<DaemonId, double> bytes;
+    if (usage.copy_bytes.empty()) return bytes;
+    for (const auto& [key, ids] : list_placements()) {
+      for (const auto id : ids) bytes[*id] += usage.copy_bytes.at(key.first).at(key.second);
+    }
+    return bytes;
+  }
+
+  // The sizes are exponentially distributed.
+  void add_data(PoolId pool_id, double mean_bytes) {
+    std::mt19937 random_engine(pool_id);
+    std::exponential_distribution distribution;
+    for (uint32_t pg = 0; pg < pools.at(pool_id).pg_count; ++pg)
+      usage.copy_bytes[pool_id].push_back(static_cast<float>(std::floor(mean_bytes * distribution(random_engine))));
+  }
+
+  // Returns the difference between the largest and the smallest number of copies or primaries of a daemon.
+  int compute_spread(PoolId pool_id, bool counts_primaries) {
+    std::vector<int> counts(daemons.size());
+    for (const auto& [key, ids] : list_placements()) {
+      if (key.first != pool_id) continue;
+      for (const auto id : std::span(ids).first(counts_primaries ? 1 : ids.size())) ++counts[*id];
+    }
+    return std::ranges::max(counts) - std::ranges::min(counts);
+  }
+
   // Returns the number of copies that changed their daemon, summed over the steps.
   size_t apply_steps(double step_ratio) {
     size_t total_count = 0;
     for (Placements before = list_placements();;) {
-      const BalancePlan plan = *plan_balance(records, step_ratio);
+      const BalancePlan plan = *plan_balance(records, usage, {step_ratio, goal, pool_name});
       if (plan.step_changes.empty()) return total_count;
       for (const OverrideChange& change : plan.step_changes) {
         const fb::OverrideT entry{
@@ -86,6 +113,12 @@ class BalancerTest : public testing::Test {
       EXPECT_LE(count, step_ratio * static_cast<double>(plan.copy_count));
       total_count += count;
       before = after;
+      for (auto& [id, bytes] : sum_bytes()) {
+        if (!usage.daemons.contains(id)) continue;
+        Usage::Daemon& daemon = usage.daemons[id];
+        EXPECT_LE(bytes, std::max(daemon.projected_bytes, usage.max_ratio * daemon.capacity_bytes)) << id;
+        daemon.projected_bytes = bytes;
+      }
     }
   }
 
@@ -96,6 +129,9 @@ class BalancerTest : public testing::Test {
   RecordSet records;
   std::map<DaemonId, fb::DaemonT> daemons;
   std::map<PoolId, fb::PoolT> pools;
+  Usage usage;
+  BalanceOptions::Goal goal = BalanceOptions::Goal::kBytes;
+  std::optional<std::string> pool_name;
 };
 
 TEST_F(BalancerTest, ReachesTheWeightedMeanWithTheFewestMovesInBoundedSteps) {
@@ -110,7 +146,7 @@ TEST_F(BalancerTest, ReachesTheWeightedMeanWithTheFewestMovesInBoundedSteps) {
   for (const auto& [id, deviation] : compute_deviations()) {
     (deviation > 0 ? excess : deficit) += std::max(0.0, std::ceil(std::abs(deviation) - 1));
   }
-  const BalancePlan plan = *plan_balance(records, 0.01);
+  const BalancePlan plan = *plan_balance(records, usage, {0.01});
   EXPECT_GT(plan.deviation, 10);
   EXPECT_LE(plan.final_deviation, 1);
   EXPECT_EQ(plan.move_count, std::max(excess, deficit));
@@ -158,13 +194,13 @@ TEST_F(BalancerTest, ObeysTheRuleAboutSitesAndEvensOutEachSite) {
     EXPECT_EQ(sites.size(), 3);
   }
   for (const auto& [id, count] : counts) EXPECT_NEAR(count, daemons.at(id).site == "0" ? 32 : 64, 1) << id;
-  EXPECT_LE(plan_balance(records, 1)->deviation, 1.001);
+  EXPECT_LE(plan_balance(records, usage, {1})->deviation, 1.001);
 }
 
 TEST_F(BalancerTest, MovesOneCopyOfAPgWhileOtherPgsCanMove) {
   add_daemons(160);
   add_pool(test::make_pool(1, 4096, 3));
-  const BalancePlan plan = *plan_balance(records, 0.05);
+  const BalancePlan plan = *plan_balance(records, usage, {0.05});
   EXPECT_GT(plan.step_move_count, 100);
   EXPECT_EQ(plan.step_changes.size(), plan.step_move_count);
 }
@@ -183,13 +219,13 @@ TEST_F(BalancerTest, KeepsEachPoolOnItsDeviceClass) {
 TEST_F(BalancerTest, EvensOutEachRackWhenTheirWeightsPermitNoMore) {
   add_daemons(24, [](fb::DaemonT& daemon) { daemon.weight *= daemon.id < 8 ? 3 : 1; });
   add_pool(test::make_pool(1, 1024, 3));
-  EXPECT_GT(plan_balance(records, 1)->final_deviation, 50);
+  EXPECT_LE(plan_balance(records, usage, {1})->final_deviation, 1.001);
   apply_steps(1);
   std::map<DaemonId, int> counts;
   for (const auto& [key, ids] : list_placements()) {
     for (const auto id : ids) ++counts[*id];
   }
-  for (const auto& [id, count] : counts) EXPECT_EQ(count, 128) << id;
+  for (const auto& [id, count] : counts) EXPECT_NEAR(count, 128, 1) << id;
 }
 
 TEST_F(BalancerTest, MovesNothingToAFullOrFailedDaemonAndNoDegradedPg) {
@@ -216,16 +252,82 @@ TEST_F(BalancerTest, RemovesAnOverrideThatCausesTheImbalance) {
     std::ranges::replace_if(ids, [](auto id) { return *id < 8; }, DaemonId{0});
     test::put_object(records, test::make_override(1, pg, {*ids[0], *ids[1], *ids[2]}));
   }
-  const BalancePlan plan = *plan_balance(records, 1);
+  const BalancePlan plan = *plan_balance(records, usage, {1});
   EXPECT_GT(std::ranges::count_if(plan.step_changes, [](const auto& change) { return change.daemons.empty(); }), 64);
   apply_steps(1);
   expect_balance();
 }
 
+TEST_F(BalancerTest, EvensOutBytesOfUnevenPgsAndTheCountsOfAnEmptyPool) {
+  add_daemons(80, [](fb::DaemonT& daemon) { daemon.weight *= 1 + daemon.id % 2; });
+  for (const auto& [id, mean_bytes] : std::map<PoolId, double>{{1, 1000}, {2, 200}, {3, 0}}) {
+    add_pool(test::make_pool(id, 1024, 3));
+    add_data(id, mean_bytes);
+  }
+  const BalancePlan plan = *plan_balance(records, usage, {0.05});
+  EXPECT_TRUE(plan.counts_bytes);
+  EXPECT_GT(plan.deviation, 10);
+  apply_steps(0.05);
+  const std::map<DaemonId, double> bytes = sum_bytes();
+  double bytes_per_weight = 0;
+  for (const auto& [id, byte_count] : bytes) bytes_per_weight += byte_count / 120;
+  for (const auto& [id, byte_count] : bytes) EXPECT_NEAR(byte_count, bytes_per_weight * (1 + id % 2), 1000) << id;
+  EXPECT_LE(plan_balance(records, usage, {.goal = BalanceOptions::Goal::kPgs, .pool_name = "pool3"})->deviation, 1.001);
+  EXPECT_GT(plan_balance(records, usage, {.goal = BalanceOptions::Goal::kPgs})->deviation, 2);
+}
+
+TEST_F(BalancerTest, EvensOutOnePoolAndLeavesTheOthers) {
+  add_daemons(48);
+  for (PoolId id = 1; id <= 2; ++id) add_pool(test::make_pool(id, 512, 3));
+  const Placements before = list_placements();
+  pool_name = "pool2";
+  apply_steps(0.05);
+  EXPECT_LE(compute_spread(2, false), 2);
+  for (const auto& [key, ids] : list_placements()) EXPECT_TRUE(key.first == 2 || ids == before.at(key));
+  EXPECT_EQ(plan_balance(records, usage, {.pool_name = "pool3"}).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(BalancerTest, EvensOutPrimariesWithoutMovingData) {
+  add_daemons(96);
+  add_pool(test::make_pool(1, 3072, 3));
+  EXPECT_GT(compute_spread(1, true), 15);
+  goal = BalanceOptions::Goal::kPrimaries;
+  const BalancePlan plan = *plan_balance(records, usage, {0.02, goal});
+  EXPECT_GT(plan.primary_deviation, 5);
+  EXPECT_LE(plan.step_changes.size(), 0.02 * 3072);
+  EXPECT_EQ(apply_steps(0.02), 0);
+  EXPECT_LE(plan_balance(records, usage, {1, goal})->primary_deviation, 1.001);
+  goal = BalanceOptions::Goal::kBytes;
+  apply_steps(0.05);
+  EXPECT_LE(compute_spread(1, true), 2);
+}
+
+TEST_F(BalancerTest, ReleasesPinsInBoundedStepsAndFillsNoDaemonAboveTheLimit) {
+  add_daemons(48);
+  fb::PoolT pool = test::make_pool(1, 512, 3);
+  pool.placement_version = 2;
+  add_pool(pool);
+  usage.copy_bytes[1].assign(512, 100);
+  // Each daemon has 32 copies and room for 34, which the computed placement exceeds.
+  for (uint32_t pg = 0; pg < 512; ++pg) {
+    fb::OverrideT entry = test::make_override(1, pg, {pg % 16, 16 + pg % 16, 32 + pg % 16});
+    entry.is_pinned = true;
+    test::put_object(records, entry);
+  }
+  for (const auto& [id, bytes] : sum_bytes()) usage.daemons[id] = {bytes, 3400};
+  EXPECT_EQ(plan_balance(records, usage, {.max_step_change_count = 7})->step_changes.size(), 7);
+  EXPECT_GT(apply_steps(0.05), 1000);
+  records.scan_records(map::kOverridePrefix, {}, [](std::string_view key, std::string_view value) {
+    EXPECT_FALSE(map::decode_record<fb::Override>(value)->is_pinned()) << key;
+    return true;
+  });
+  expect_balance();
+}
+
 TEST_F(BalancerTest, HandlesAnEmptyMapAndRefusesTooManyPgs) {
-  EXPECT_EQ(plan_balance(records, 1)->move_count, 0);
+  EXPECT_EQ(plan_balance(records, usage, {1})->move_count, 0);
   for (PoolId id = 1; id <= 3; ++id) add_pool(test::make_pool(id, 1 << 20, 3));
-  EXPECT_EQ(plan_balance(records, 1).error().code, ErrorCode::kLimitExceeded);
+  EXPECT_EQ(plan_balance(records, usage, {1}).error().code, ErrorCode::kLimitExceeded);
 }
 
 }  // namespace

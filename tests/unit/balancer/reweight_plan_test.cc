@@ -34,11 +34,11 @@ TEST_F(ReweightPlanTest, FailedDaemonIsDrainedFirstAndAtOnce) {
   daemon.up = false;
   daemon.up_from_epoch = 1;
   test::put_object(records, daemon);
-  const ReweightPlan plan = *plan_reweight(records, ids, 0, 0.01);
+  const ReweightPlan plan = *plan_reweight(records, {}, ids, 0, 0.01);
   EXPECT_TRUE(plan.is_repair);
-  ASSERT_EQ(plan.step_changes.size(), 1);
-  EXPECT_EQ(plan.step_changes[0].id, ids[2]);
-  EXPECT_EQ(plan.step_changes[0].weight, 0);
+  ASSERT_EQ(plan.step.weight_changes.size(), 1);
+  EXPECT_EQ(plan.step.weight_changes[0].id, ids[2]);
+  EXPECT_EQ(plan.step.weight_changes[0].weight, 0);
 }
 
 TEST_F(ReweightPlanTest, StoppedDaemonInMaintenanceIsDrainedInSteps) {
@@ -48,18 +48,18 @@ TEST_F(ReweightPlanTest, StoppedDaemonInMaintenanceIsDrainedInSteps) {
   test::put_object(records, daemon);
   const fb::FlagT flag{.flag = "noout", .scope = "host:" + daemon.host, .is_maintenance = true};
   records.put_record(map::make_flag_key(flag.flag, flag.scope), map::encode_record(flag));
-  const ReweightPlan plan = *plan_reweight(records, ids, 0, 0.02);
+  const ReweightPlan plan = *plan_reweight(records, {}, ids, 0, 0.02);
   EXPECT_FALSE(plan.is_repair);
-  EXPECT_LE(plan.step_movement[0].moved_count, 15);
+  EXPECT_LE(plan.step.movement[0].moved_count, 15);
 }
 
 TEST_F(ReweightPlanTest, StepLowersAllDaemonsWithinTheLimit) {
-  const ReweightPlan plan = *plan_reweight(records, ids, 0, 0.02);
+  const ReweightPlan plan = *plan_reweight(records, {}, ids, 0, 0.02);
   EXPECT_FALSE(plan.is_repair);
-  ASSERT_EQ(plan.step_changes.size(), ids.size());
-  EXPECT_TRUE(plan.step_changes[0].is_draining);
-  EXPECT_GT(plan.step_movement[0].moved_count, 0);
-  EXPECT_LE(plan.step_movement[0].moved_count, 15);
+  ASSERT_EQ(plan.step.weight_changes.size(), ids.size());
+  EXPECT_TRUE(plan.step.weight_changes[0].is_draining);
+  EXPECT_GT(plan.step.movement[0].moved_count, 0);
+  EXPECT_LE(plan.step.movement[0].moved_count, 15);
 }
 
 TEST_F(ReweightPlanTest, FillIsRefusedIfABootWouldExceedTheStepLimit) {
@@ -68,32 +68,32 @@ TEST_F(ReweightPlanTest, FillIsRefusedIfABootWouldExceedTheStepLimit) {
   daemon.up = daemon.is_in = false;
   daemon.mark_in_on_boot = true;
   test::put_object(records, daemon);
-  const auto plan = plan_reweight(records, ids, weight, 0.01);
+  const auto plan = plan_reweight(records, {}, ids, weight, 0.01);
   ASSERT_FALSE(plan);
   EXPECT_EQ(plan.error().code, ErrorCode::kFailedPrecondition);
-  EXPECT_TRUE(plan_reweight(records, ids, weight, 0.5));
-  EXPECT_TRUE(plan_reweight(records, ids, 0, 0.001));
+  EXPECT_TRUE(plan_reweight(records, {}, ids, weight, 0.5));
+  EXPECT_TRUE(plan_reweight(records, {}, ids, 0, 0.001));
 }
 
 TEST_F(ReweightPlanTest, FillContinuesWithTheDaemonsThatAreIn) {
-  const auto plan = plan_reweight(records, ids, 2 * put_unbooted_daemon(2), 0.01);
+  const auto plan = plan_reweight(records, {}, ids, 2 * put_unbooted_daemon(2), 0.01);
   ASSERT_TRUE(plan);
-  ASSERT_EQ(plan->step_changes.size(), 2);
-  for (const WeightChange& change : plan->step_changes) EXPECT_NE(change.id, 2);
-  EXPECT_LE(plan->step_movement[0].moved_count, 7);
+  ASSERT_EQ(plan->step.weight_changes.size(), 2);
+  for (const WeightChange& change : plan->step.weight_changes) EXPECT_NE(change.id, 2);
+  EXPECT_LE(plan->step.movement[0].moved_count, 7);
 }
 
 TEST_F(ReweightPlanTest, FillPrecedesTheFirstPlacement) {
   uint64_t weight = 0;
   for (DaemonId id = 0; id < 24; ++id) weight = put_unbooted_daemon(id);
-  const auto plan = plan_reweight(records, ids, weight, 0.01);
+  const auto plan = plan_reweight(records, {}, ids, weight, 0.01);
   ASSERT_TRUE(plan);
-  ASSERT_EQ(plan->step_changes.size(), ids.size());
-  EXPECT_EQ(plan->step_changes[0].weight, weight);
+  ASSERT_EQ(plan->step.weight_changes.size(), ids.size());
+  EXPECT_EQ(plan->step.weight_changes[0].weight, weight);
 }
 
 TEST_F(ReweightPlanTest, ReachedWeightNeedsNoStep) {
-  EXPECT_TRUE(plan_reweight(records, ids, test::make_daemon(0, 4, 1).weight, 0.02)->step_changes.empty());
+  EXPECT_TRUE(plan_reweight(records, {}, ids, test::make_daemon(0, 4, 1).weight, 0.02)->step.weight_changes.empty());
 }
 
 }  // namespace
