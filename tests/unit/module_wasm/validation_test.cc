@@ -46,10 +46,11 @@ bool is_exception(const json& type, std::string_view path, std::string_view valu
   const bool is_unsigned = value == "9223372036854775808";
   if (path == "/instance_id" || path.starts_with("/instance_ids/")) return is_unsigned;
   if (path == "/instance_ids") return value == "[]";
+  if (path.starts_with("/instance_keys/")) return value == R"("")";
   if (path == "/rack") return value == R"("")" && (type == "relay.add" || type == "agent.add");
   if (path == "/site" && type == "rack.move") return value == R"("")";
   if (path == "/sites") return value == "[]";
-  if (path.starts_with("/daemons/") && type == "override.set") return value == "-1";
+  if (path.starts_with("/daemons/") && (type == "override.set" || type == "override.balance")) return value == "-1";
   if (path == "/key") return value == R"("a/b")";
   if (path == "/value") return is_unsigned || (value.starts_with('"') && value.size() < 100);
   if (path == "/rack" && type == "relay.add") return value == R"("")";
