@@ -179,8 +179,10 @@ class Controller {
       *payload.mutable_controller_answer() = std::move(answer);
       replica_.answer_gateway(source, payload);
     };
-    if (batch.query().checks_capacity()) return capacity_.answer_query(batch.query(), send_answer);
-    status_.answer_query(batch.query(), send_answer);
+    if (!batch.query().checks_capacity()) return status_.answer_query(batch.query(), send_answer);
+    // The verdict must not rest on an older analysis than /v1/usage has shown.
+    capacity_.advance_time(status_.get_usage_model(), get_service_time());
+    capacity_.answer_query(batch.query(), send_answer);
   }
 
   void handle_tick() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "controller/pg_analysis.h"
 
@@ -148,7 +149,8 @@ uint64_t UsageModel::get_copy_bytes(const fb::Pool& pool, uint32_t pg) const {
   const double share = compute_hash_share(pg, pool.pg_count());
   if (pg_count == 0 || pg_count > pool.pg_count()) return round_bytes(entry->second.total_bytes * share);
   const uint32_t ancestor_pg = map::compute_ancestor_pg(pg, pg_count);
-  return round_bytes(copy_bytes[ancestor_pg] * share / compute_hash_share(ancestor_pg, pg_count));
+  // Rounding down keeps a split from adding bytes to a full daemon.
+  return round_bytes(copy_bytes[ancestor_pg]) / std::llround(compute_hash_share(ancestor_pg, pg_count) / share);
 }
 
 UsageModel build_usage_model(const PgAnalyzer& analyzer, const UsageModel* previous) {

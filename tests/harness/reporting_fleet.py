@@ -87,8 +87,15 @@ class ReportingFleet:
         wait_until(lambda: self.leader.get("/v1/usage").json["pools"][0]["clean_pg_count"], "the first reports")
 
     def start_recorded_reports(self) -> None:
+        """Only a full flag shows that the map has recorded a report. The disks are then emptied, so that PGs fit."""
         self.start_reports()
         wait_until(lambda: all(daemon.get("full") for daemon in self.list_daemons()), "the full flags")
+        self.used_bytes = 0
+        wait_until(self._has_empty_disks, "the analysis of the empty disks")
+        wait_until(lambda: not any(daemon.get("full") for daemon in self.list_daemons()), "the end of the full flags")
+
+    def _has_empty_disks(self) -> bool:
+        return not any(daemon["used_bytes"] for daemon in self.leader.get("/v1/usage").json["daemons"])
 
     def _boot_daemons(self) -> bool:
         down_ids = self.list_down_ids()

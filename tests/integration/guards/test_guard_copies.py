@@ -218,8 +218,8 @@ def test_inactive_pg_keeps_its_pool_full(fleet):
     fleet.pgs = [{"pool_id": 1, "state": "INACTIVE"}]
     wait_until(lambda: get_usage(fleet)["inactive_pg_count"], "the inactive PG")
     # The controller changes the flags of daemons and of pools in one batch.
-    fleet.used_bytes = 0
-    wait_until(lambda: not any(daemon.get("full") for daemon in fleet.list_daemons()), "the end of the daemons' flags")
+    fleet.used_bytes = 1
+    wait_until(lambda: all(daemon.get("full") for daemon in fleet.list_daemons()), "the daemons' flags")
     assert fleet.leader.get("/v1/pools/a?consistency=linearizable").json["item"].get("full")
     fleet.pgs = [clean_pg]
     wait_until(lambda: not get_usage(fleet)["full"], "the end of the pool's flag")

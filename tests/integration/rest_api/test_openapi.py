@@ -49,7 +49,7 @@ def member(open_cluster):
         for name in "OverrideSet BlocklistAdd FlagSet RelayAdd AgentAdd AttributeSet FeatureRequire".split():
             cluster.apply_command(schemas[name]["examples"][0])
         cluster.apply_command(schemas["HostFence"]["examples"][0])
-        for name in ("SnapshotAllocate", "SnapshotRemove"):
+        for name in ("SnapshotAllocate", "SnapshotRemove", "CapacityThresholdSet"):
             cluster.apply_command(schemas[name]["examples"][0])
         rack = member.get("/v1/daemons/1").json["item"]["rack"]
         cluster.apply_command({"type": "rack.move", "rack": rack, "site": "east", "force": True})

@@ -204,6 +204,14 @@ TEST_F(CapacityTest, DividesAPgAmongItsChildren) {
   EXPECT_THAT(get_sizes(6), ElementsAre(200, 100, 300, 200, 200, 100));
 }
 
+TEST_F(CapacityTest, SplitWhoseChildrenStayWithTheirParentFitsAFullDaemon) {
+  add_pool({{999, {0}}});
+  analyze_reports({999, 0, 0, 0, 0, 0});
+  fb::PoolT pool = test::make_pool(1, 3, 1);
+  pool.placement_pg_count = 1;
+  EXPECT_EQ(judge_writes({make_write(pool)}), "");
+}
+
 TEST_F(CapacityTest, DoesNotJudgeTheForcedWritesOfARequest) {
   add_small_pgs();
   const std::vector forced_writes{make_move(1, {0}), make_move(2, {0})};
