@@ -1,6 +1,6 @@
 # The capacity guard
 
-Current.
+Status: current.
 
 ## The problem
 
