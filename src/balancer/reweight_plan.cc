@@ -187,12 +187,18 @@ class ReweightPlanner {
                               table_.list_ids(pg.daemon_indexes));
   }
 
+  // For a moved PG.
+  bool only_makes_room(uint32_t pg_index) const {
+    const auto is_selected = [this](uint32_t index) { return previous_weights_.contains(table_.daemons[index].id); };
+    return std::ranges::none_of(get_initial_daemons(pg_index), is_selected) &&
+           std::ranges::none_of(table_.pgs[pg_index].daemon_indexes, is_selected);
+  }
+
   // Orders the moved PGs: those that the step's weights move as planned, and last those that only make room.
   std::vector<uint32_t> rank_moved_pgs(double fraction) const {
     const ChangedRecords step_records =
         apply_weight_changes(records_, list_weight_changes(daemons_, weight_, fraction));
     TopologyChanges changes(step_records);
-    const auto is_selected = [this](uint32_t index) { return previous_weights_.contains(table_.daemons[index].id); };
     std::array<std::vector<uint32_t>, 3> ranks;
     for (const uint32_t index : moved_pg_indexes_) {
       const PgTable::Pg& pg = table_.pgs[index];
@@ -201,9 +207,7 @@ class ReweightPlanner {
       if (count_moved_copies(pool, *computed_ids, table_.list_ids(pg.daemon_indexes)) == 0) {
         ranks[0].push_back(index);
       } else {
-        const bool concerns_selection = std::ranges::any_of(get_initial_daemons(index), is_selected) ||
-                                        std::ranges::any_of(pg.daemon_indexes, is_selected);
-        ranks[concerns_selection ? 1 : 2].push_back(index);
+        ranks[only_makes_room(index) ? 2 : 1].push_back(index);
       }
     }
     for (const size_t rank : {1, 2}) ranks[0].insert(ranks[0].end(), ranks[rank].begin(), ranks[rank].end());
@@ -272,6 +276,7 @@ class ReweightPlanner {
     ReweightStep step{.weight_changes = list_weight_changes(daemons_, weight_, fraction)};
     ChangedRecords step_records = apply_weight_changes(records_, step.weight_changes);
     TopologyChanges changes(step_records);
+    std::vector<OverrideChange> first_changes;
     for (uint32_t index = 0; index < table_.pgs.size(); ++index) {
       const PgTable::Pg& pg = table_.pgs[index];
       const fb::Pool& pool = *table_.pools[pg.pool_index].record;
@@ -292,9 +297,15 @@ class ReweightPlanner {
       }
       if (!override_change) continue;
       apply_override_change(step_records, *override_change);
-      (needs_new_weights(*override_change) ? step.later_changes : step.earlier_changes).push_back(*override_change);
+      if (needs_new_weights(*override_change)) {
+        step.later_changes.push_back(*override_change);
+      } else {
+        (is_moved && only_makes_room(index) ? first_changes : step.earlier_changes).push_back(*override_change);
+      }
     }
-    // A PG of a split must have its own override before its parent's changes.
+    // The guard judges each batch by itself, so room is made first.
+    std::ranges::move(first_changes, std::back_inserter(step.earlier_changes));
+    // The order is reversed, because a PG of a split must have its own override before its parent's changes.
     std::ranges::reverse(step.earlier_changes);
     std::ranges::reverse(step.later_changes);
     step.movement = measure_step(step_records, pg_indexes);

@@ -16,6 +16,7 @@ class ModeledDisks:
     """
 
     PG_COUNT = 96
+    POOL_FIELDS: dict[str, Any] = {"placement_version": 1}
     CAPACITY_BYTES = 3_200_000
 
     def __init__(self, cluster: Cluster) -> None:
@@ -30,7 +31,7 @@ class ModeledDisks:
             expect_event(connection, "heartbeat")
             self._connections[daemon_id] = connection
         wait_until(self._boot_daemons, "the boots")
-        pool = {"name": "a", "pg_count": self.PG_COUNT, "size": 3, "placement_version": 1}
+        pool = {"name": "a", "pg_count": self.PG_COUNT, "size": 3} | self.POOL_FIELDS
         cluster.apply_command({"type": "pool.create"} | pool)
         self._holder_ids = self.list_placements()
         self._stopped_ids: set[int] = set()

@@ -65,7 +65,7 @@ class FieldRandomizer {
     if (field == "copies_per_site") return draw_element({0, 3, 10});
     if (field == "daemons") return draw_daemons();
     if (field == "pools") return {{draw_value("pool"), "rw"}, {draw_value("pool"), "r"}};
-    if (field == "flag") return draw_element({"noout", "nodown", "noup", "noin", "pause", "nobackfill"});
+    if (field == "flag") return draw_element({"noout", "nodown", "noup", "noin", "pause", "nobackfill", "autobalance"});
     if (field == "scope") return draw_element({"cluster", "rack:rack-1", "host:host-13"});
     if (field == "reason") return draw_element({"reports", "beacon_timeout", "shutdown"});
     if (field.ends_with("up_from_epoch")) return draw_element({0, 1, 1});
@@ -77,6 +77,7 @@ class FieldRandomizer {
       body["scope"] = draw_element({"cluster", "pool:volumes", "host:host-2", "daemon:3", "rack:rack-1", "rack:rack-6",
                                     "site:site-1", "device_class:tape"});
     }
+    if (body.value("flag", "") == "autobalance" && draw_index(4) > 0) body["scope"] = "cluster";
     if (body["type"] == "snapshot.remove") body["id"] = 1 + draw_index(5);
     if (body["type"] == "snapshot.purge") body["through_version"] = draw_element({0, 100, 300});
     if (body["type"].get<std::string>().starts_with("maintenance.") && body["scope"] == "cluster")

@@ -10,6 +10,9 @@ from harness.clustermapctl import Clustermapctl
 from harness.modeled_disks import ModeledDisks
 from integration.guards.test_routine_work import run_runbook
 
+LEADER_STEP_PERCENT = 10
+PIN_COUNT = 16
+
 
 class UnevenDisks(ModeledDisks):
     """The largest PGs have seven times the bytes of the smallest."""
@@ -49,7 +52,8 @@ class UnevenDisks(ModeledDisks):
 
 @pytest.fixture
 def disks(create_cluster):
-    cluster = create_cluster(member_count=1, settings={"controller": {"balance_interval_seconds": 1}})
+    settings = {"balance_interval_seconds": 1, "balance_step_percent": LEADER_STEP_PERCENT}
+    cluster = create_cluster(member_count=1, settings={"controller": settings})
     with contextlib.closing(UnevenDisks(cluster)) as uneven_disks:
         yield uneven_disks
 
@@ -127,8 +131,8 @@ def test_runbook_evens_out_bytes_and_primaries(disks):
 def test_leader_releases_pins_and_balances_in_steps_and_says_why_it_waits(disks):
     cluster, ctl = disks.cluster, Clustermapctl(disks.cluster)
     commands = [{"type": "pool.update", "name": "a", "placement_version": 2, "pinned_pg_count": 0}]
-    pin = {"type": "override.set", "pool": "a", "daemons": [0, 1, 3], "pinned": True}
-    commands += [pin | {"pg": pg} for pg in range(8)]
+    pin = {"type": "override.set", "pool": "a", "pinned": True}
+    commands += [pin | {"pg": pg, "daemons": [(pg + index) % 9 for index in range(3)]} for pg in range(PIN_COUNT)]
     cluster.apply_command({"type": "batch", "commands": commands, "force": True})
     disks.wait_until_reported()
     pinned_placements = disks.list_placements()
@@ -146,11 +150,12 @@ def test_leader_releases_pins_and_balances_in_steps_and_says_why_it_waits(disks)
 
     disks.is_recovering = False
     ctl.run_command("flag unset nobackfill --scope host:server1")
-    wait_until(lambda: count_pins() < 8 and "not clean" in find_waiting_reason(disks), "the first step")
+    wait_until(lambda: count_pins() < PIN_COUNT and "not clean" in find_waiting_reason(disks), "the first step")
     assert count_pins() > 0
-    assert 0 < count_moved_copies(pinned_placements, disks.list_placements()) <= 0.05 * 3 * disks.PG_COUNT
+    moved_count = count_moved_copies(pinned_placements, disks.list_placements())
+    assert 0 < moved_count <= LEADER_STEP_PERCENT / 100 * 3 * disks.PG_COUNT
     disks.is_recovering = True
-    wait_until(lambda: count_pins() == 0, "the release of every pin", timeout_s=120)
-    wait_until(disks.is_balanced, "even bytes and primaries", timeout_s=120)
+    wait_until(lambda: count_pins() == 0, "the release of every pin", timeout_s=300)
+    wait_until(disks.is_balanced, "even bytes and primaries", timeout_s=300)
     wait_until(lambda: not find_waiting_reason(disks), "the end of the warning")
     assert not any("autobalance" in warning["message"] for warning in disks.member.get_status()["health"])
