@@ -16,9 +16,18 @@ constexpr ServiceTime kSummaryLifetime{30'000};
 constexpr size_t kSummaryDaemonsPerSecond = 4000;
 // Commands that do not fit use at most a quarter of the thread's time.
 constexpr int kIdleTimeFactor = 3;
+constexpr char kQuarantineRisk[] = "a quarantined record prevents the check of capacity";
 
 std::optional<std::string_view> get_value(const pb::Write& write) {
   return write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt;
+}
+
+bool is_undecodable(const RecordReader& records, std::string_view key) {
+  const std::optional<std::string_view> value = records.find_record(key);
+  if (!value) return false;
+  if (key.starts_with(map::kDaemonPrefix)) return map::decode_record<fb::Daemon>(*value) == nullptr;
+  if (key.starts_with(map::kPoolPrefix)) return map::decode_record<fb::Pool>(*value) == nullptr;
+  return key.starts_with(map::kOverridePrefix) && map::decode_record<fb::Override>(*value) == nullptr;
 }
 
 }  // namespace
@@ -94,6 +103,10 @@ void CapacityGuard::answer_query(const pb::ControllerQuery& query,
     if (!risk.empty()) answer.add_risks(risk);
     on_answer(std::move(answer));
   };
+  if (is_suspended_) {
+    const auto is_repair = [this](const pb::Write& write) { return is_undecodable(state_.records, write.key()); };
+    return send_answer(std::ranges::any_of(query.writes(), is_repair) ? "" : kQuarantineRisk);
+  }
   gateway_requests_.push_back({query, send_answer, now_ + abi::kEvidenceLifetime, query.is_preview()});
   start_judgement();
 }
@@ -118,8 +131,7 @@ void CapacityGuard::set_commands(CommandKind kind, const std::vector<PlannedComm
         previous ? std::move(previous.mapped()) : CommandState{command.subject};
     // Without reports there is nothing to judge.
     const bool needs_verdict = !command.key.empty() && !(model != nullptr && model->daemons.empty());
-    if (!needs_verdict || is_suspended_)
-      state = {command.subject, now_, needs_verdict ? "a quarantined record hides the placement" : ""};
+    if (!needs_verdict || is_suspended_) state = {command.subject, now_, needs_verdict ? kQuarantineRisk : ""};
     if (is_suspended_ || !is_command_due(state)) continue;
     state.is_queued = true;
     const auto record_verdict = [this, kind, body = command.body](const std::string& risk) {

@@ -27,7 +27,8 @@ class CapacityGuard {
   void advance_time(std::shared_ptr<const UsageModel> model, ServiceTime now);
   // Call it on every tick of a follower.
   void clear_requests(ServiceTime now);
-  // See StatusMonitor::set_suspended(). In between, every command that moves data is held.
+  // See StatusMonitor::set_suspended(). In between, nothing can be projected, so only a request that repairs or
+  // deletes an undecodable record is permitted.
   void set_suspended(bool is_suspended) {
     is_suspended_ = is_suspended;
     clear_requests(now_);

@@ -173,7 +173,7 @@ class Controller {
       replica_.send_routed_message(message.source(), pb::ROLE_RELAY, probe);
     }
     // The gateway reports a query without an answer as `unavailable`.
-    if (!batch.has_query() || !is_leading() || !has_placement_inputs_) return;
+    if (!batch.has_query() || !is_leading() || !(has_placement_inputs_ || batch.query().checks_capacity())) return;
     const auto send_answer = [this, source = message.source()](pb::ControllerAnswer answer) {
       pb::GatewayMessage payload;
       *payload.mutable_controller_answer() = std::move(answer);

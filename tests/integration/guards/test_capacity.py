@@ -130,6 +130,11 @@ def test_split_is_held_until_it_fits(create_disks):
 
 def test_new_leader_refuses_before_it_has_reports(create_disks):
     disks = create_disks(member_count=3)
+    # Reading the placements would delay the reports. The new size shows that no such read is in progress.
+    disks.is_recovering = False
+    disks.copy_bytes += 1
+    pool_bytes = disks.PG_COUNT * disks.copy_bytes
+    wait_until(lambda: disks.member.get("/v1/usage").json["pools"][0]["used_bytes"] == pool_bytes, "the next reports")
     leader = disks.cluster.wait_for_leader()
     transfer_leadership(next(member for member in disks.cluster.members if member is not leader))
     assert_refusal(disks.cluster.resolve_command(MARK_OUT))

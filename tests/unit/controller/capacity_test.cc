@@ -212,6 +212,14 @@ TEST_F(CapacityTest, SplitWhoseChildrenStayWithTheirParentFitsAFullDaemon) {
   EXPECT_EQ(judge_writes({make_write(pool)}), "");
 }
 
+TEST_F(CapacityTest, DuringAQuarantinePermitsOnlyTheRepairOfTheRecord) {
+  add_small_pgs();
+  state.records.put_record(map::make_daemon_key(5), "malformed");
+  guard.set_suspended(true);
+  EXPECT_THAT(judge_writes({make_move(1, {2})}), HasSubstr("quarantined"));
+  EXPECT_EQ(judge_writes({make_write(make_daemon(5))}), "");
+}
+
 TEST_F(CapacityTest, DoesNotJudgeTheForcedWritesOfARequest) {
   add_small_pgs();
   const std::vector forced_writes{make_move(1, {0}), make_move(2, {0})};
