@@ -16,9 +16,9 @@ def check_promise(is_kept: bool, description: str) -> None:
         raise BrokenPromiseError(description)
 
 
-def mark_known_issue(reason: str) -> pytest.MarkDecorator:
-    """The test must fail in check_promise()."""
-    return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=reason)
+def mark_known_issue(issue_id: str, reason: str) -> pytest.MarkDecorator:
+    """The test must fail in check_promise(). `issue_id` is the id of a row of docs/known-issues.md."""
+    return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=f"{issue_id}: {reason}")
 
 
 def is_reached_within(condition: Callable[[], bool], timeout_s: float) -> bool:

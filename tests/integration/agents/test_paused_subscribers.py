@@ -37,7 +37,7 @@ def sum_shared_bytes(readers):
     return sum(sizes.values())
 
 
-@mark_known_issue("each paused subscriber keeps the generation of the map that it had mapped")
+@mark_known_issue("K47", "each paused subscriber keeps the generation of the map that it had mapped")
 def test_host_with_paused_subscribers_stays_within_the_advised_memory(create_cluster):
     cluster = create_cluster(member_count=1)
     for batch_index in range(BATCH_COUNT):

@@ -238,7 +238,7 @@ def test_expensive_placements_do_not_occupy_the_worker(create_cluster, erasure):
     assert read_worker_cpu_time_s(member) - start_cpu_time_s < 1 + (time.monotonic() - start_time) / 10
 
 
-@mark_known_issue("a bug that the check of the writes misses is found only after the commit")
+@mark_known_issue("K29", "a bug that the check of the writes misses is found only after the commit")
 @pytest.mark.parametrize("bug", ["epoch.stray_write", "index.abort"])
 def test_a_bug_that_only_occurs_outside_the_workers_rejects_the_command(create_cluster, bug):
     cluster = create_cluster("clustermapd-faults", member_count=1)
@@ -246,7 +246,7 @@ def test_a_bug_that_only_occurs_outside_the_workers_rejects_the_command(create_c
     check_promise(status == "rejected", f"the command is {status}")
 
 
-@mark_known_issue("the check places only a sample of the PGs")
+@mark_known_issue("K30", "the check places only a sample of the PGs")
 def test_a_placement_outside_the_sample_rejects_the_command(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=1)
     for index in range(8):

@@ -13,7 +13,7 @@ from harness.slow_link import SlowLink
 from harness.subscribers import create_daemon
 
 
-@mark_known_issue("no single host slows bulk writes down")
+@mark_known_issue("K50", "no single host slows bulk writes down")
 def test_daemon_behind_a_slow_link_stays_fresh_during_bulk_writes(create_cluster):
     cluster = create_cluster(member_count=1)
     (member,) = cluster.members

@@ -77,7 +77,7 @@ TEST_P(Commit, ADiskThatTurnsSlowCostsNoCrossing) {
   EXPECT_EQ(count_crossings(), std::pair(2L, 2L));
 }
 
-// Expected failure: until a sync is overdue, this run equals that of APowerLossKeepsTheEpochOfEachMembersRelays.
+// Known issue K43: until a sync is overdue, this run equals that of APowerLossKeepsTheEpochOfEachMembersRelays.
 TEST_P(Commit, ADiskThatTurnsSlowDelaysNoEpoch) {
   const replica::Node& node = *followers[0]->get_node();
   const EpochNumber previous_epoch = node.get_published_state().epoch;

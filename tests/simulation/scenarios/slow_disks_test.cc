@@ -36,7 +36,7 @@ TEST_P(SlowDisks, ConcurrentWritesApply) {
   EXPECT_TRUE(are_applied);
 }
 
-// Expected failure: the first slow syncs cannot be told from a stall.
+// Known issue K44: the first slow syncs cannot be told from a stall.
 TEST_P(SlowDisks, WriteAppliesWhileTheDisksTurnSlow) {
   for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(6400ms);
   client.submit_command(*leader, make_map_command("t/0"));
@@ -98,7 +98,7 @@ TEST_P(SlowDisks, WriteIsRefusedAfterAStallOfDisksThatHadRecovered) {
   EXPECT_TRUE(*is_refused);
 }
 
-// Expected failure: two syncs exceed the timeout of a reply with the largest margin.
+// Known issue K44: two syncs exceed the timeout of a reply with the largest margin.
 TEST_P(SlowDisks, WriteAppliesWithSyncsAboveTheLimit) {
   slow_down_majority(30s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied(client.submit_command(*leader, make_map_command("t/1")))),

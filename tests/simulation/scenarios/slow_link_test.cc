@@ -6,7 +6,7 @@
 namespace clustermap::simulation {
 namespace {
 
-// Expected failure: the member must hold the latest results before it votes.
+// Known issue K36: the member must hold the latest results before it votes.
 TEST(SlowLink, RestartedMajorityWritesWithinThirtySeconds) {
   spdlog::set_level(spdlog::level::off);
   Scheduler scheduler(0);
@@ -34,7 +34,7 @@ TEST(SlowLink, RestartedMajorityWritesWithinThirtySeconds) {
 class SlowSender : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(CutLink, SlowSender, testing::Bool());
 
-// Expected failure without the cut link: a sender that delivers bytes is never replaced.
+// Known issue K37 without the cut link: a sender that delivers bytes is never replaced.
 TEST_P(SlowSender, RestartedMajorityDownloadsTheSnapshotFromAFasterPeer) {
   spdlog::set_level(spdlog::level::off);
   Scheduler scheduler(0);

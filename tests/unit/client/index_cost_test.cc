@@ -123,7 +123,7 @@ ptrdiff_t measure_reweight_bytes(PoolId class_count) {
   return least_byte_count;
 }
 
-// Expected failure: each update rewrites the list of all topologies. No fuel counts that work, so a fence waits longer
+// Known issue K48: each update rewrites the list of all topologies. No fuel counts that work, so a fence waits longer
 // behind a flood of reweights.
 TEST(IndexCostTest, TheCheckOfAReweightDoesNotGrowWithOtherDeviceClasses) {
   const ptrdiff_t reference_bytes = measure_reweight_bytes(0);

@@ -154,7 +154,6 @@ TEST_F(UnpeeredPgsTest, ConfirmationCountsOnlyFromTheProcessThatWasActing) {
   EXPECT_EQ(list_pending_pgs(), list_held_pgs(0));
 }
 
-// Expected failure: the requests are sequential, so a long history outlasts the timeout of the first barriers.
 TEST_F(UnpeeredPgsTest, BlockedPoolDoesNotPreventReadingTheHistoryOfAnother) {
   mark_unconfirmed(0);
   ASSERT_EQ(list_pending_pgs(), list_held_pgs(0));
@@ -170,6 +169,7 @@ TEST_F(UnpeeredPgsTest, BlockedPoolDoesNotPreventReadingTheHistoryOfAnother) {
   EXPECT_EQ(answer.missing_histories.at(pool.id).size(), kPgCount);
 }
 
+// Known issue K49: the requests are sequential, so a long history outlasts the timeout of the first barriers.
 TEST_F(UnpeeredPgsTest, RequestsDoNotGrowWithTheHistory) {
   mark_unconfirmed(0);
   ASSERT_EQ(list_pending_pgs(), list_held_pgs(0));
@@ -187,7 +187,7 @@ TEST_F(UnpeeredPgsTest, TrimmedEpochsExemptNoPgUnlessItWasCleanAfterThem) {
   reweight_daemons(20);
   mark_unconfirmed(0);
   EXPECT_EQ(list_pending_pgs().size(), kPgCount);
-  // Known issue: without those epochs, a PG that the daemon has never held fails the barrier too.
+  // Known issue K32: without those epochs, a PG that the daemon has never held fails the barrier too.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_pending_pgs(), list_held_pgs(0)), "list_held_pgs");
 
   pb::DaemonNoticeBatch::Entry entry;

@@ -32,7 +32,7 @@ ServiceTime measure_max_mark_down_delay() {
   return max_delay;
 }
 
-// Expected failure: a new leader collects the masks anew.
+// Known issue K62: a new leader collects the masks anew.
 TEST(LeaderChange, IsolatedRackGoesDownWithinTenSecondsOfThePartition) {
   const ServiceTime max_delay = measure_max_mark_down_delay();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_delay.count(), 10'000), "max_delay");

@@ -263,7 +263,7 @@ TEST_F(SaturatedLink, WritesSucceedIfTheLinksIntoTheLeaderAreSaturated) {
   EXPECT_EQ(std::ranges::count(members[3].chosen_payloads, "last"), 1);
 }
 
-// Expected failure: every leader admits more entries than its links carry.
+// Known issue K40: every leader admits more entries than its links carry.
 TEST_F(SaturatedLink, WritesSucceedIfAllLinksAreSaturated) {
   partition_network({});
   EXPECT_NONFATAL_FAILURE(expect_timely_write(), "is_chosen");

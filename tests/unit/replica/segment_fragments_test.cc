@@ -63,7 +63,7 @@ class SegmentFragmentsTest : public testing::Test {
   paxos::Duration now{};
 };
 
-// Expected failure: the first transmission of a new entry is not split, so a closed connection repeats all of it.
+// Known issue K38: the first transmission of a new entry is not split, so a closed connection repeats all of it.
 TEST_F(SegmentFragmentsTest, TentativeEntriesAreSentInFragments) {
   interrupt_message();
   pb::PeerMessage message;
