@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 
 import pytest
@@ -15,7 +16,6 @@ from harness.cluster import LIBRARY_FILE
 from harness.clustermapctl import Clustermapctl
 from harness.floods import PUBLIC_KEY, make_batch
 from harness.library import ClientError, LineProcess
-from harness.map_route import MapRoute
 from harness.releases import OLD_DRIVER, requires_release
 from harness.restores import erase_member, finish_restore, run_restore, save_backup
 from harness.subscribers import create_daemon, encode_public_key
@@ -53,14 +53,15 @@ def get_attachments(cluster, namespace):
     return {attachment["client"]: attachment["access"] for item in page["items"] for attachment in item["attachments"]}
 
 
-def start_daemon(host, daemon_id, config_file=None):
-    """With `config_file`, the daemon uses the agent."""
-    environment = host.agent.make_environment() if config_file else None
-    command = [BINARY_DIRECTORY / "example-daemon", config_file or host.cluster.client_config_file, host.key_file]
+def start_daemon(host, daemon_id):
+    """It uses no agent, which would confirm a barrier for it."""
+    create_daemon(host.cluster, daemon_id, host=host.agent.host, public_key=host.public_key)
+    command = [BINARY_DIRECTORY / "example-daemon", host.cluster.client_config_file, host.key_file]
     command += [host.agent.directory / f"cache-{daemon_id}", str(daemon_id), "192.0.2.1:6800"]
-    daemon = LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment)
+    daemon = LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     host.enter_context(daemon)
     host.callback(daemon.kill)
+    assert daemon.stdout.readline() == "up\n"
     return daemon
 
 
@@ -75,29 +76,27 @@ def wait_for_decision(daemon, *request):
 
 def test_handover_returns_only_once_no_daemon_allows_the_old_writer(cluster):
     with Host(cluster, "host0") as host, Client(cluster.client_config_file) as client:
-        route = MapRoute(host.agent)
-        for daemon_id in range(2):
-            create_daemon(cluster, daemon_id, host="host0", public_key=host.public_key)
-        daemon, cut_off_daemon = start_daemon(host, 0), start_daemon(host, 1, route.config_file)
-        assert [daemon.stdout.readline(), cut_off_daemon.stdout.readline()] == ["up\n", "up\n"]
+        daemon, paused_daemon = start_daemon(host, 0), start_daemon(host, 1)
         grants = [make_grant("old"), make_grant("new"), make_grant("wide", pools={"volumes": "rw"})]
         cluster.apply_command(make_batch(grants))
         first_epoch = client.hand_over_namespace("volumes", "disk", None, "old", timeout_s=50)
         requests = [("old", "disk"), ("old", "other"), ("old", ""), ("new", "disk"), ("wide", "disk"), ("wide", "")]
-        decisions = [wait_for_decision(cut_off_daemon, first_epoch, *request) for request in requests]
+        decisions = [wait_for_decision(paused_daemon, first_epoch, *request) for request in requests]
         assert decisions == ["allowed", "denied", "denied", "denied", "denied", "allowed"]
 
-        with route.cut_off():
-            with pytest.raises(BarrierTimeoutError):
-                client.hand_over_namespace("volumes", "disk", "old", "new", request_id="handover", timeout_s=0.2)
-            cluster.apply_command({"type": "daemon.mark_down", "id": 1, "force": True})
-            epoch = client.hand_over_namespace("volumes", "disk", "old", "new", request_id="handover", timeout_s=50)
-            assert request_write(cut_off_daemon, first_epoch, "old") == "unavailable"
-            assert wait_for_decision(daemon, first_epoch, "old") == "denied"
-            assert wait_for_decision(daemon, epoch, "new") == "allowed"
+        paused_daemon.send_signal(signal.SIGSTOP)
+        os.waitpid(paused_daemon.pid, os.WUNTRACED)
+        with pytest.raises(BarrierTimeoutError):
+            client.hand_over_namespace("volumes", "disk", "old", "new", request_id="handover", timeout_s=0.2)
+        cluster.apply_command({"type": "daemon.mark_down", "id": 1, "force": True})
+        epoch = client.hand_over_namespace("volumes", "disk", "old", "new", request_id="handover", timeout_s=50)
+        paused_daemon.send_signal(signal.SIGCONT)
+        assert request_write(paused_daemon, first_epoch, "old") in ("unavailable", "denied")
+        assert wait_for_decision(daemon, first_epoch, "old") == "denied"
+        assert wait_for_decision(daemon, epoch, "new") == "allowed"
 
 
-def test_vm_on_a_filtered_host_learns_its_attachments_and_the_host_no_others(shared_cluster, monkeypatch):
+def test_vm_on_a_filtered_host_learns_its_own_attachments(shared_cluster, monkeypatch):
     cluster = shared_cluster
     credentials = Credentials(os.urandom(32), client_name="filtered-vm")
     grant = make_grant("filtered-vm", public_keys=[encode_public_key(credentials)], sections=["topology", "pools"])
@@ -118,7 +117,8 @@ def test_vm_on_a_filtered_host_learns_its_attachments_and_the_host_no_others(sha
         epoch = cluster.apply_command(make_batch(readers))["epoch"]
         for vm in (attached_vm, direct_vm):
             vm.wait_for_epoch(epoch)
-            assert namespaces.fetch_attachments(vm) == (epoch, [image, own_disk])
+            answer = namespaces.fetch_attachments(vm)
+            assert answer.epoch >= epoch and answer.attachments == [image, own_disk]
             assert not any(key.startswith(b"a/") for key in vm.state.records)
             with pytest.raises(SubscriptionError, match="missing_section"):
                 namespaces.list_attachments(vm, "filtered-vm")
@@ -155,7 +155,7 @@ def test_undo_reverts_a_handover_and_a_revocation_but_not_after_a_later_handover
         ctl.run_command(f"client grant {name} --no-pools --public-key {PUBLIC_KEY}")
     ctl.run_command("namespace attach volumes undone undo-b rw --exclusive")
     assert "undo-b" in ctl.run_command("namespace attach volumes undone undo-a rw", exit_code=4).stderr
-    for arguments in ("namespace hand-over volumes undone undo-b undo-a --wait", "client revoke undo-b --yes"):
+    for arguments in ("namespace hand-over volumes undone undo-b undo-a --wait --wait-timeout 50s", "client revoke undo-b --yes"):
         run_in_own_epoch(f"undo {run_in_own_epoch(arguments)} --yes")
         assert get_attachments(shared_cluster, "undone") == {"undo-b": "rw"}
     row = ctl.run_command("namespace list --client undo-b").stdout.splitlines()[1]

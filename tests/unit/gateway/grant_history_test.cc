@@ -28,8 +28,13 @@ class GrantHistoryTest : public testing::Test {
     history.handle_delta(state, delta);
   }
 
-  void grant_pools(const std::string& name, const std::set<PoolId>& pool_ids, const std::string& host = "") {
+  void grant_pools(const std::string& name, const std::set<PoolId>& pool_ids, const std::string& host = "",
+                   const std::set<PoolId>& namespace_pool_ids = {}) {
     fb::ClientT client;
+    for (const PoolId id : namespace_pool_ids) {
+      client.namespaces.push_back(
+          std::make_unique<fb::NamespaceGrantT>(fb::NamespaceGrantT{.pool_id = id, .name = "disk", .access = 3}));
+    }
     if (!host.empty()) {
       client.is_assigned = true;
       client.instance_ids = {"a"};
@@ -103,6 +108,15 @@ TEST_F(GrantHistoryTest, LocationHasTheCurrentAndWithdrawnPoolsOfItsClients) {
   EXPECT_THAT(find_location_pools("site:east", fence_epoch), Optional(ElementsAre(2, 4, 5)));
   history.handle_snapshot(state);
   EXPECT_EQ(find_location_pools("site:east", fence_epoch), std::nullopt);
+}
+
+TEST_F(GrantHistoryTest, AClientAndItsHostHaveThePoolsOfItsCurrentAndDetachedNamespaces) {
+  grant_pools("vm", {3}, "h1", {1, 2});
+  grant_pools("vm", {3}, "h1", {2});
+  EXPECT_THAT(find_pools("vm", 1), Optional(ElementsAre(1, 2, 3)));
+  EXPECT_THAT(find_pools("vm", 2), Optional(ElementsAre(2, 3)));
+  EXPECT_THAT(find_location_pools("host:h1", 1), Optional(ElementsAre(1, 2, 3)));
+  EXPECT_THAT(find_location_pools("host:h1", 2), Optional(ElementsAre(2, 3)));
 }
 
 TEST_F(GrantHistoryTest, LocationHasThePoolsOfAClientThatLeftWhileADaemonMayMissItsDeparture) {
