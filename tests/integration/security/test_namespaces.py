@@ -155,7 +155,8 @@ def test_undo_reverts_a_handover_and_a_revocation_but_not_after_a_later_handover
         ctl.run_command(f"client grant {name} --no-pools --public-key {PUBLIC_KEY}")
     ctl.run_command("namespace attach volumes undone undo-b rw --exclusive")
     assert "undo-b" in ctl.run_command("namespace attach volumes undone undo-a rw", exit_code=4).stderr
-    for arguments in ("namespace hand-over volumes undone undo-b undo-a --wait --wait-timeout 50s", "client revoke undo-b --yes"):
+    handover = "namespace hand-over volumes undone undo-b undo-a --wait --wait-timeout 50s"
+    for arguments in (handover, "client revoke undo-b --yes"):
         run_in_own_epoch(f"undo {run_in_own_epoch(arguments)} --yes")
         assert get_attachments(shared_cluster, "undone") == {"undo-b": "rw"}
     row = ctl.run_command("namespace list --client undo-b").stdout.splitlines()[1]
