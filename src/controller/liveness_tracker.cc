@@ -160,7 +160,7 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
   std::vector<const fb::Daemon*> down_daemons;
   std::set<std::string_view> live_racks;
   std::map<std::string_view, int> up_surpluses;
-  held_ids_.noin = held_ids_.overdue_out = held_ids_.failed_out = {};
+  held_ids_.noin.clear();
   std::erase_if(restarts_, [&](const auto& item) {
     return now - item.second.last_time > kRestartWindow || find_daemon(item.first) == nullptr;
   });
@@ -177,6 +177,21 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
   for (const auto& [rack, up_surplus] : up_surpluses) {
     if (up_surplus < 0) mostly_down_racks_.emplace(rack);
   }
+  check_down_daemons(down_daemons, live_racks, now);
+  reports_.count_daemons(up_daemons);
+  witness_changes_ = witness_selector_.list_changes(records_, up_daemons, reports_.is_busy(), now);
+  check_beacons(up_daemons, now);
+  if (timers_.size() <= up_daemons.size() + down_daemons.size()) return;
+  absl::erase_if(timers_, [this](const auto& item) {
+    const bool is_removed = find_daemon(item.first) == nullptr;
+    if (is_removed) reports_.reset_daemon(item.first);
+    return is_removed;
+  });
+}
+
+void LivenessTracker::check_down_daemons(const std::vector<const fb::Daemon*>& down_daemons,
+                                         const std::set<std::string_view>& live_racks, ServiceTime now) {
+  held_ids_.overdue_out = held_ids_.failed_out = {};
   for (const fb::Daemon* daemon : down_daemons) {
     // A new or replaced daemon is also marked in at its boot, but has had none.
     if (!daemon->is_in() && daemon->mark_in_on_boot() && daemon->up_from_epoch() != 0 &&
@@ -190,15 +205,6 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
       held_ids_.overdue_out.push_back(daemon->id());
     }
   }
-  reports_.count_daemons(up_daemons);
-  witness_changes_ = witness_selector_.list_changes(records_, up_daemons, reports_.is_busy(), now);
-  check_beacons(up_daemons, now);
-  if (timers_.size() <= up_daemons.size() + down_daemons.size()) return;
-  absl::erase_if(timers_, [this](const auto& item) {
-    const bool is_removed = find_daemon(item.first) == nullptr;
-    if (is_removed) reports_.reset_daemon(item.first);
-    return is_removed;
-  });
 }
 
 void LivenessTracker::check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now) {

@@ -114,6 +114,8 @@ class LivenessTracker {
   void count_restart(DaemonId id, ServiceTime now);
   ServiceTime get_last_notice_time(const fb::Daemon& daemon) const;
   FailureEvidence& get_evidence(const fb::Daemon& daemon);
+  void check_down_daemons(const std::vector<const fb::Daemon*>& down_daemons,
+                          const std::set<std::string_view>& live_racks, ServiceTime now);
   void check_beacons(const std::vector<const fb::Daemon*>& up_daemons, ServiceTime now);
   bool may_be_isolated(const fb::Daemon& daemon, const BootRequest& request, ServiceTime now);
   bool is_boot_delayed(const fb::Daemon& daemon, ServiceTime now);

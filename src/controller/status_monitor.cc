@@ -178,13 +178,19 @@ std::vector<pb::ReplicaStatus::Warning> StatusMonitor::list_warnings() const {
   };
   add_warning("pgs_below_min_size", "PGs have fewer than min_size up daemons",
               list_pg_counts(&pb::PoolUsage::below_min_size_count),
-              "restart the daemons of `clustermapctl daemon list --down`");
+              "restart the daemons that `clustermapctl pg list --state below_min_size` names");
   add_warning("pgs_inactive", "PGs serve no requests", list_pg_counts(&pb::PoolUsage::inactive_count),
-              "if this lasts, restart the daemons of `clustermapctl daemon list --down`");
+              "if this lasts, restart the daemons that `clustermapctl pg list --state inactive` names");
   add_warning("pgs_degraded", "PGs lack a copy or are moving", list_pg_counts(&pb::PoolUsage::degraded_count),
-              "wait for their recovery; `clustermapctl usage` shows its progress");
+              "wait for their recovery; `clustermapctl pg list --state degraded` shows what each waits for");
   if (analysis_.expects_reports && has_listened_long_enough()) {
-    add_warning("pgs_unreported", "PGs have no current status report", list_pg_counts(&pb::PoolUsage::unreported_count),
+    uint64_t unreported_count = 0;
+    for (const auto& [id, pool] : analysis_.pools) unreported_count += pool.usage.unreported_count();
+    add_warning("pgs_unreported",
+                unreported_count > kMaxAnalyzedPgCount
+                    ? fmt::format("no PG is examined, because the pools have more than {} PGs", kMaxAnalyzedPgCount)
+                    : "PGs have no current status report",
+                list_pg_counts(&pb::PoolUsage::unreported_count),
                 "check their primaries; until they report, `clustermapctl safe-to-stop` answers no");
   }
   const uint32_t nearly_full_percent = map::read_capacity_thresholds(records_).nearly_full_percent;

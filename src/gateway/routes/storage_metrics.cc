@@ -8,7 +8,7 @@ namespace {
 using Samples = std::vector<Metrics::Sample>;
 
 void append_pool_samples(const pb::PoolUsage& pool, Samples& samples) {
-  const std::string name(pool.name());
+  const std::string& name = pool.name();
   const auto add_sample = [&](const char* metric, uint64_t value) {
     samples.push_back({metric, static_cast<double>(value), {{"pool", name}}});
   };
