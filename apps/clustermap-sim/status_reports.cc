@@ -8,7 +8,8 @@ namespace {
 
 constexpr uint32_t kThreadCount = 4;
 constexpr uint64_t kPgBytes = uint64_t{8} << 20;  // A pool of the region stays below the workload's quotas.
-constexpr uint64_t kUsedBytes = uint64_t{3} << 40;
+// It does not follow the placement, so it leaves room for the capacity guard to count a returning daemon twice.
+constexpr uint64_t kUsedBytes = uint64_t{1} << 40;
 constexpr uint64_t kCapacityBytes = uint64_t{7} << 40;
 
 void append_pool_reports(std::vector<PgReport>& reports, const PoolPlacements& placements, EpochNumber epoch,
