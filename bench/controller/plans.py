@@ -1,6 +1,7 @@
 """Times the plans of the balancer, a drain and a fill on the leader of three members, and fences meanwhile.
 
-Usage: scripts/build programs mock-daemons && PYTHONPATH=bench:tests /usr/bin/python3 -m controller.plans SCENARIO
+Usage: scripts/build programs mock-daemons
+       PYTHONPATH=bench:tests:clients/python /usr/bin/python3 -m controller.plans SCENARIO
 
 The daemons' status reports come from mock_daemons.cc. bench/placement/plans.cc times the planner on uneven maps.
 """
@@ -13,6 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from clustermapctl.steps import split_step
 from controller.__main__ import DAEMONS_PER_HOST, DAEMONS_PER_RACK, MOCK_PROGRAM, SCENARIOS, create_map
 from controller.capacity import print_row, time_command
 from harness import Cluster, wait_until
@@ -21,7 +23,6 @@ from harness.cluster import Member
 REPETITION_COUNT = 3
 IDLE_DURATION_S = 10
 TIMEOUT_S = 300
-BATCH_SIZE = 1000
 
 
 def time_reads(member: Member, target: str) -> list[float]:
@@ -44,7 +45,7 @@ def time_leader_step(member: Member) -> list[float]:
     """Includes the interval of one second."""
     start_time = time.monotonic()
     time_command(member, {"type": "flag.set", "flag": "autobalance", "scope": "cluster"})
-    wait_until(lambda: member.get("/v1/overrides?limit=1").json["items"], "the leader's step", TIMEOUT_S)
+    wait_until(lambda: bool(member.get("/v1/overrides?limit=1").json["items"]), "the leader's step", TIMEOUT_S)
     return [1000 * (time.monotonic() - start_time)]
 
 
@@ -65,7 +66,7 @@ def time_plans(member: Member) -> None:
         print_row(member, name, functools.partial(time_reads, member, target))
     print_row(member, "step on the leader", functools.partial(time_leader_step, member))
     commands = member.get(targets["drain of a rack"], timeout_s=TIMEOUT_S).json["commands"]
-    batches = [{"type": "batch", "commands": commands[i:][:BATCH_SIZE]} for i in range(0, len(commands), BATCH_SIZE)]
+    batches = [{"type": "batch", "commands": batch} for batch in split_step(commands)]
     print_row(member, "batches of that drain's step", lambda: [time_command(member, batch) for batch in batches])
     print_row(member, "none", stay_idle)
 

@@ -1,6 +1,7 @@
 """Changes that move much data, applied in steps that each wait for the recovery of the previous one."""
 
 import functools
+import itertools
 import math
 import time
 from collections.abc import Callable
@@ -16,8 +17,10 @@ from clustermapctl.writes import confirm_action
 _DEFAULT_STEP_PERCENT = 5
 _POLL_INTERVAL_S = 1
 _PLAN_WAIT_S = 120
-# A concurrent change can invalidate a plan.
+# A concurrent change can invalidate a plan, and so can the reports that follow a recovery.
 _MAX_REJECTION_COUNT = 5
+# A fence waits for the batch that precedes it in the log.
+_OVERRIDE_BATCH_SIZE = 250
 
 
 def wait_until(invocation: Invocation, code: str, describe_obstacle: Callable[[], str | None]) -> None:
@@ -67,16 +70,37 @@ def _make_batch(invocation: Invocation, commands: list[Any]) -> Any:
     return {"type": "batch", "commands": commands} | ({"force": True} if invocation.options.force else {})
 
 
+def split_step(commands: list[Any]) -> list[list[Any]]:
+    """Keeps a step in one batch if it fits, and otherwise its weights, with which its overrides were planned."""
+    if len(commands) <= values.MAX_BATCH_SIZE:
+        return [commands]
+    batches = []
+    for is_reweight, group in itertools.groupby(commands, lambda command: bool(command["type"] == "daemon.reweight")):
+        items, size = list(group), values.MAX_BATCH_SIZE if is_reweight else _OVERRIDE_BATCH_SIZE
+        batches += [items[start:start + size] for start in range(0, len(items), size)]
+    return batches
+
+
 def _apply_commands(invocation: Invocation, commands: list[Any]) -> None:
     invocation.recovery_hint = "the steps so far stay applied; repeat the command to continue"
-    for start in range(0, len(commands), values.MAX_BATCH_SIZE):
-        invocation.client.submit_command(_make_batch(invocation, commands[start:start + values.MAX_BATCH_SIZE]))
+    for batch in split_step(commands):
+        invocation.client.submit_command(_make_batch(invocation, batch))
         invocation.is_partly_applied = True
 
 
 def _read_plan(invocation: Invocation, path: str = "/v1/balance", **parameters: Any) -> Any:
     parameters |= {"step_percent": invocation.options.step_percent, "consistency": "linearizable"}
     return invocation.client.read_json(path, parameters, _PLAN_WAIT_S)
+
+
+def _check_overflow(invocation: Invocation, plan: Any) -> None:
+    if (overflow := plan.get("overflow")) and not invocation.options.force:
+        message = (
+            f"daemon {overflow['id']} would be {math.ceil(overflow['used_percent'])}% full, and the limit is "
+            f"{overflow['limit_percent']}%; add capacity to its failure domain, or pass --force"
+        )
+        error = {"code": "unsafe_change", "message": message, "field": "capacity", "retryable": False}
+        raise RejectedError({"error": error})
 
 
 def _apply_steps(
@@ -93,10 +117,12 @@ def _apply_steps(
             if invocation.client.get_status()["epoch"] != plan["epoch"] and not (plan := read_plan())["commands"]:
                 break
         try:
+            _check_overflow(invocation, plan)
             _apply_commands(invocation, plan["commands"])
         except RejectedError:
             if (rejection_count := rejection_count + 1) > _MAX_REJECTION_COUNT:
                 raise
+            time.sleep(_POLL_INTERVAL_S)
         else:
             step_count, rejection_count = step_count + 1, 0
             record_step(step_count, plan)
@@ -163,27 +189,14 @@ def _check_whole_change(invocation: Invocation, ids: list[int], weight: float) -
             raise
 
 
-def _check_overflow(invocation: Invocation, plan: Any) -> None:
-    if (overflow := plan.get("overflow")) and not invocation.options.force:
-        message = (
-            f"daemon {overflow['id']} would be {math.ceil(overflow['used_percent'])}% full, and the limit is "
-            f"{overflow['limit_percent']}%; add capacity to its failure domain, or pass --force"
-        )
-        error = {"code": "unsafe_change", "message": message, "field": "capacity", "retryable": False}
-        raise RejectedError({"error": error})
-
-
 def reweight_in_steps(invocation: Invocation) -> Any:
     options, weight = invocation.options, vars(invocation.options).get("weight", 0)
     ids = selection.list_selected_ids(invocation)
-
-    def read_plan() -> Any:
-        next_plan = _read_plan(invocation, "/v1/reweight", daemons=",".join(map(str, ids)), weight=weight)
-        _check_overflow(invocation, next_plan)
-        return next_plan
-
+    id_list = ",".join(map(str, ids))
+    read_plan = functools.partial(_read_plan, invocation, "/v1/reweight", daemons=id_list, weight=weight)
     _check_whole_change(invocation, ids, weight)
     plan = read_plan()
+    _check_overflow(invocation, plan)
     moved_count, estimated_count = _count_moved_pgs(plan["movement"]), _estimate_step_count(invocation, plan)
     summary = {"daemon_count": len(ids), "moved_pg_count": moved_count, "step_count": estimated_count}
     if options.dry_run:
@@ -225,7 +238,8 @@ def render_balance(summary: Any) -> list[str]:
     if summary.get("primary_deviation") is not None:  # Release 0.5 does not balance primaries.
         lines.append(f"the same for primaries: {summary['primary_deviation']}, {summary['final_primary_deviation']}")
     if summary.get("blocked_pin_count"):
-        lines.append(f"{format_count(summary['blocked_pin_count'], 'PG')} must stay pinned for lack of space")
+        pgs = format_count(summary["blocked_pin_count"], "PG")
+        lines.append(f"{pgs} must stay pinned for lack of space or failure domains")
     return lines
 
 

@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from clustermapctl.steps import split_step
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.modeled_disks import ModeledDisks
@@ -88,6 +89,15 @@ def test_drain_after_balancing_moves_only_its_copies_and_the_removal_moves_nothi
     ctl.run_command("daemon mark-out 0")
     ctl.run_command("daemon remove 0 --yes")
     assert list_shards() == drained_shards
+
+
+def test_large_step_keeps_its_order_and_its_weights_in_one_batch():
+    weights = [{"type": "daemon.reweight", "id": daemon_id} for daemon_id in range(400)]
+    overrides = [{"type": "override.set", "pg": pg} for pg in range(900)]
+    assert split_step(overrides[:600] + weights) == [overrides[:600] + weights]
+    batches = split_step(overrides[:800] + weights + overrides[800:])
+    assert sum(batches, []) == overrides[:800] + weights + overrides[800:]
+    assert weights in batches and all(len(batch) <= 250 for batch in batches if batch != weights)
 
 
 def test_drain_fits_where_the_weight_alone_would_fill_a_disk(disks):
