@@ -103,11 +103,12 @@ Status grant_client(Transaction& transaction, const Command& command) {
 }
 
 // The writer stays while it is assigned, so that neither a live migration's target nor another order of `instance_ids`
-// hands an exclusive namespace over. Otherwise it is the first instance.
+// hands an exclusive namespace over. Otherwise it is the first instance that was already assigned, or else the first.
 void update_writer_index(fb::ClientT& client, const std::vector<std::string>& previous_ids) {
   const size_t previous_index = std::exchange(client.writer_index, 0);
   if (previous_index >= previous_ids.size()) return;
-  const auto writer = std::ranges::find(client.instance_ids, previous_ids[previous_index]);
+  auto writer = std::ranges::find(client.instance_ids, previous_ids[previous_index]);
+  if (writer == client.instance_ids.end()) writer = std::ranges::find_first_of(client.instance_ids, previous_ids);
   if (writer != client.instance_ids.end()) client.writer_index = writer - client.instance_ids.begin();
 }
 

@@ -121,6 +121,13 @@ TEST_F(NamespaceTest, OnlyTheInstanceThatWasAssignedFirstWritesToAnExclusiveName
   EXPECT_EQ(get_access("a", "disk", "target"), "rw");
 }
 
+TEST_F(NamespaceTest, TheWritersSuccessorIsAnInstanceThatWasAlreadyAssigned) {
+  ASSERT_EQ(apply_json(make_attachment("a", "rw", kExclusive)), "applied");
+  assign_instances({"first", "second"});
+  assign_instances({"third", "second"});
+  EXPECT_EQ(get_access("a", "disk", "second") + "," + get_access("a", "disk", "third"), "rw,r");
+}
+
 TEST_F(NamespaceTest, ARevokedClientLeavesItsNamespacesAndItsSuccessorInheritsNone) {
   ASSERT_EQ(apply_json(make_batch({make_attachment("a", "rw", kExclusive), make_attachment("b", "r"),
                                    make_attachment("a", "rw", {{"namespace", "own"}})})),
