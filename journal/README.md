@@ -90,6 +90,9 @@ names the last commit that changed its substance.
 - [The controller keeps ahead of its notices](controller-at-scale.md)
 - [A missing heartbeat is no evidence](missing-heartbeats-are-no-evidence.md)
 - [Desired state is a comparison, and a Ceph cluster is a desired state](desired-state-and-ceph.md)
+- [Namespaces: each attachment is stored twice, and the new writer waits](namespaces.md)
+- [Snapshot ids, removed snapshots and inherited attributes](snapshot-ids.md)
+- [The capacity guard](capacity-guard.md)
 
 ## Distribution
 
@@ -145,6 +148,9 @@ names the last commit that changed its substance.
 - [A refusal hid an applied command](refusal-of-a-repeated-request.md)
 - [Certificates from the operator's CA](external-ca.md)
 - [The Go client](go-client.md)
+- [Identity proofs and instance keys](identity-proofs.md)
+- [Scoped reads are filtered below the routes](scoped-reads.md)
+- [Listing PGs without delaying a fence](pg-list-and-storage-metrics.md)
 
 ## Tests and measurement
 
