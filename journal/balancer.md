@@ -1,6 +1,6 @@
 # The balancer
 
-Status: current. Commit: 7327528.
+Status: current, and [extended](planned-drains.md) to bytes, primaries and the leader. Commit: 7327528.
 
 ## The problem
 

@@ -8,4 +8,4 @@
 
 **Cost.** One read of the pools for each check.
 
-**Test.** `test_data_movement.py::test_capacity_counts_an_erasure_shard_as_a_fraction_of_its_pg`.
+**Test.** `CapacityTest.CountsAnErasureShardAsAFractionOfItsPg`, since the check is in the service.

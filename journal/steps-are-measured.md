@@ -1,6 +1,6 @@
 # Steps of a drain are measured, not derived from weights
 
-Status: current. Commit: 09554bd.
+Status: the bisection and the check in the tool are replaced; see [planned drains](planned-drains.md). Commit: 09554bd.
 
 **Problem.** `daemon drain` and `daemon fill` sized a step as a share of the cluster's weight, one daemon after another. A
 weight says little about the data that follows it: the SSDs of a cluster can be 3% of its weight and all of one pool, an

@@ -150,7 +150,7 @@ bool CopyMover::visit_partners(uint32_t origin, bool is_for_excess, double min_g
                                absl::FunctionRef<bool(uint32_t)> visit) {
   const double sign = is_for_excess ? 1 : -1;
   const auto visit_order = [&](const Order& order, double max_deviation, size_t max_count) {
-    const auto visit_range = [&](auto entry, auto end) {
+    const auto visit_range = [&](auto entry, const auto& end) {
       for (; entry != end && max_count-- > 0 && sign * entry->first < max_deviation; ++entry) {
         if (visit(entry->second)) return true;
       }

@@ -48,7 +48,6 @@ void PgTable::add_daemons(const ChangedRecords& final_records, const Usage& usag
 
 void PgTable::add_pool(const ChangedRecords& final_records, const TopologyChange& change, const fb::Pool& record,
                        std::span<const float> copy_bytes) {
-  const RecordReader& records = final_records.get_base();
   const auto pool_index = static_cast<uint32_t>(pools.size());
   Pool& pool = pools.emplace_back(
       Pool{&record, get_class_index(map::to_view(record.device_class())), static_cast<uint32_t>(pgs.size())});
@@ -59,41 +58,50 @@ void PgTable::add_pool(const ChangedRecords& final_records, const TopologyChange
   pool.fills_sites = sites.size() * pool.rule.get_site_limit() == record.size();
   pgs.resize(pgs.size() + record.pg_count(), {pool_index, 0});
   const std::span<Pg> pool_pgs = get_pgs(pool);
-  records.scan_records(map::make_override_prefix(record.id()), {}, [&](std::string_view, std::string_view value) {
-    const auto* entry = map::decode_record<fb::Override>(value);
-    if (entry != nullptr && entry->pg() < pool_pgs.size()) pool_pgs[entry->pg()].override_record = entry;
-    return true;
-  });
-  const uint32_t placement_pg_count = map::get_placement_pg_count(record);
-  const bool is_pool_stable = placement_pg_count == record.pg_count() && record.pinned_pg_count() == 0;
+  final_records.get_base().scan_records(map::make_override_prefix(record.id()), {},
+                                        [&](std::string_view, std::string_view value) {
+                                          const auto* entry = map::decode_record<fb::Override>(value);
+                                          if (entry != nullptr && entry->pg() < pool_pgs.size())
+                                            pool_pgs[entry->pg()].override_record = entry;
+                                          return true;
+                                        });
   for (uint32_t number = 0; number < record.pg_count(); ++number) {
     Pg& pg = pool_pgs[number];
     pg.number = number;
-    const auto placement = map::locate_pg(records, change.previous, record, number);
-    if (!placement) continue;
     // The reports may precede a split.
     if (!copy_bytes.empty()) pg.bytes = copy_bytes[map::compute_ancestor_pg(number, copy_bytes.size())];
     pool.mean_bytes += static_cast<double>(pg.bytes) / record.pg_count();
-    pg.uses_version_1 = map::uses_version_1(record, number);
-    pg.daemon_indexes = list_indexes(placement->daemons);
-    pg.is_complete = pg.daemon_indexes.size() == record.size();
-    pg.is_stable = pg.is_complete && is_pool_stable && placement->temporary_acting.empty();
-    if (pg.is_stable && placement->up != placement->daemons) {
-      pg.is_stable =
-          std::ranges::none_of(pg.daemon_indexes, [&](uint32_t index) { return has_failed(*daemons[index].record); });
-    }
-    if (pg.override_record != nullptr || number >= placement_pg_count)
-      pg.is_pinned = map::find_pg_override(records, record, number)->is_pinned;
-    if (pg.override_record != nullptr || change.may_move_pg(record, number)) {
-      const auto computed_ids = map::select_daemons(change.current, record, number);
-      std::ranges::transform(*computed_ids, std::back_inserter(pg.computed_ids), map::encode_daemon_id);
-    }
-    for (const uint32_t index : pg.daemon_indexes) daemons[index].pg_indexes.push_back(pool.first_pg_index + number);
-    copy_count += pg.daemon_indexes.size();
-    if (pg.is_complete || !change.filter) continue;
-    if (const auto final_placement = map::locate_pg(final_records, change.current, record, number))
-      set_daemons(pool.first_pg_index + number, list_indexes(final_placement->daemons));
+    place_pg(final_records, change, pool.first_pg_index + number);
   }
+}
+
+void PgTable::place_pg(const ChangedRecords& final_records, const TopologyChange& change, uint32_t pg_index) {
+  Pg& pg = pgs[pg_index];
+  const fb::Pool& pool = *pools[pg.pool_index].record;
+  const RecordReader& records = final_records.get_base();
+  const auto placement = map::locate_pg(records, change.previous, pool, pg.number);
+  if (!placement) return;
+  const uint32_t placement_pg_count = map::get_placement_pg_count(pool);
+  pg.uses_version_1 = map::uses_version_1(pool, pg.number);
+  pg.daemon_indexes = list_indexes(placement->daemons);
+  pg.is_complete = pg.daemon_indexes.size() == pool.size();
+  pg.is_stable = pg.is_complete && placement_pg_count == pool.pg_count() && pool.pinned_pg_count() == 0 &&
+                 placement->temporary_acting.empty();
+  if (pg.is_stable && placement->up != placement->daemons) {
+    pg.is_stable =
+        std::ranges::none_of(pg.daemon_indexes, [&](uint32_t index) { return has_failed(*daemons[index].record); });
+  }
+  if (pg.override_record != nullptr || pg.number >= placement_pg_count)
+    pg.is_pinned = map::find_pg_override(records, pool, pg.number)->is_pinned;
+  if (pg.override_record != nullptr || change.may_move_pg(pool, pg.number)) {
+    const auto computed_ids = map::select_daemons(change.current, pool, pg.number);
+    std::ranges::transform(*computed_ids, std::back_inserter(pg.computed_ids), map::encode_daemon_id);
+  }
+  for (const uint32_t index : pg.daemon_indexes) daemons[index].pg_indexes.push_back(pg_index);
+  copy_count += pg.daemon_indexes.size();
+  if (pg.is_complete || !change.filter) return;
+  if (const auto final_placement = map::locate_pg(final_records, change.current, pool, pg.number))
+    set_daemons(pg_index, list_indexes(final_placement->daemons));
 }
 
 std::optional<uint32_t> PgTable::find_daemon_index(DaemonId id) const {

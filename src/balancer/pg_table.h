@@ -87,6 +87,7 @@ struct PgTable {
   DaemonIndexes list_indexes(const map::DaemonList& ids) const;
   void add_pool(const ChangedRecords& final_records, const TopologyChange& change, const fb::Pool& record,
                 std::span<const float> copy_bytes);
+  void place_pg(const ChangedRecords& final_records, const TopologyChange& change, uint32_t pg_index);
 
   absl::flat_hash_map<uint32_t, uint32_t> daemon_indexes_;  // By id.
   absl::flat_hash_map<std::string_view, uint32_t> class_indexes_{{std::string_view(), 0}};

@@ -115,24 +115,26 @@ class ReweightPlanner {
       table_.daemons[*index].can_receive = is_growing && daemon->fullness() != fb::Fullness::Full;
     }
     for (const Measure measure : {Measure::kPgsWithoutData, Measure::kBytes}) {
-      if (!assign_loads(table_, measure)) continue;
-      CopyMover mover(table_, scope);
-      const auto apply_moves = [&mover](const std::vector<Move>& moves) {
-        for (const Move& move : moves) mover.apply_move(move);
-        return !moves.empty();
-      };
-      for (uint32_t index = 0; index < table_.pgs.size(); ++index) {
-        if (table_.pgs[index].load > 0) follow_computed_placement(mover, scope, index);
-      }
-      if (weight_ == 0) evacuate_daemons(mover);
-      while (apply_moves(mover.find_moves()) ||
-             (measure == Measure::kBytes && apply_moves(mover.find_overflow_moves()))) {
-      }
+      if (assign_loads(table_, measure)) make_moves(scope, measure);
     }
     for (const auto& [index, initial] : table_.initial_placements) {
       if (table_.pgs[index].is_complete && count_planned_copies(index) > 0) moved_pg_indexes_.push_back(index);
     }
     std::ranges::sort(moved_pg_indexes_);
+  }
+
+  void make_moves(const CopyMover::Scope& scope, Measure measure) {
+    CopyMover mover(table_, scope);
+    for (uint32_t index = 0; index < table_.pgs.size(); ++index) {
+      if (table_.pgs[index].load > 0) follow_computed_placement(mover, scope, index);
+    }
+    if (weight_ == 0) evacuate_daemons(mover);
+    while (true) {
+      std::vector<Move> moves = mover.find_moves();
+      if (moves.empty() && measure == Measure::kBytes) moves = mover.find_overflow_moves();
+      if (moves.empty()) return;
+      for (const Move& move : moves) mover.apply_move(move);
+    }
   }
 
   // A move that the final weights make anyway needs no override.

@@ -35,6 +35,25 @@ class ReweightStepsTest : public testing::TestWithParam<uint32_t> {
     usage.copy_bytes[pool.id].assign(pool.pg_count, copy_bytes);
   }
 
+  // Some seeds have a rule about sites, a split, a conversion or no data.
+  void make_random_cluster(uint32_t seed) {
+    std::mt19937 random_engine(seed);
+    records = {};
+    daemons.clear();
+    std::vector<std::vector<uint64_t>> hosts(6 + random_engine() % 4);
+    for (std::vector<uint64_t>& weights : hosts) {
+      for (uint32_t count = 3 + random_engine() % 3; count > 0; --count) weights.push_back(1 << random_engine() % 3);
+    }
+    const bool has_sites = GetParam() == 2 && seed % 2 == 0;
+    add_hosts(hosts, has_sites ? 3 : 0);
+    for (fb::PoolT pool : {test::make_pool(1, 128, 3), test::make_pool(2, 64, 6, 4)}) {
+      if (has_sites) pool.copies_per_site = pool.size / 3;
+      if (seed % 5 == 1) pool.placement_pg_count = pool.pg_count / 2;
+      if (seed % 5 == 2 && GetParam() == 2) pool.pinned_pg_count = pool.pg_count / 2;
+      add_pool(pool, seed % 3 == 0 ? 0 : 100.0F * static_cast<float>(pool.id));
+    }
+  }
+
   // Also checks that each PG is complete and obeys its rule.
   Placements list_placements() {
     Placements placements;
@@ -144,21 +163,7 @@ class ReweightStepsTest : public testing::TestWithParam<uint32_t> {
 TEST_P(ReweightStepsTest, DrainAndFillOfRandomClustersMoveOnlyTheCopiesOfTheirDaemons) {
   for (uint32_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
-    std::mt19937 random_engine(seed);
-    records = {};
-    daemons.clear();
-    std::vector<std::vector<uint64_t>> hosts(6 + random_engine() % 4);
-    for (std::vector<uint64_t>& weights : hosts) {
-      for (uint32_t count = 3 + random_engine() % 3; count > 0; --count) weights.push_back(1 << random_engine() % 3);
-    }
-    const bool has_sites = GetParam() == 2 && seed % 2 == 0;
-    add_hosts(hosts, has_sites ? 3 : 0);
-    for (fb::PoolT pool : {test::make_pool(1, 128, 3), test::make_pool(2, 64, 6, 4)}) {
-      if (has_sites) pool.copies_per_site = pool.size / 3;
-      if (seed % 5 == 1) pool.placement_pg_count = pool.pg_count / 2;
-      if (seed % 5 == 2 && GetParam() == 2) pool.pinned_pg_count = pool.pg_count / 2;
-      add_pool(pool, seed % 3 == 0 ? 0 : 100.0F * static_cast<float>(pool.id));
-    }
+    make_random_cluster(seed);
     // The overrides of the first drain name the daemons of the second.
     for (const std::vector<DaemonId>& ids : {std::vector<DaemonId>{DaemonId(daemons.size() - 1)}, {0, 1}}) {
       uint64_t copy_count = 0;
