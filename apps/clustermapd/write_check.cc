@@ -213,31 +213,22 @@ class NativeWriteCheck final : public sandbox::WriteCheck {
     for (const auto& set : list_isolated_sets(commands)) check_isolated_records(set);
   }
 
-  // The indexes are updated from the replaced value, and placement reads a record together with others.
-  bool is_order_sensitive(std::string_view key) const override {
-    return client::is_indexed_key(key) || key.starts_with(map::kOverridePrefix) ||
-           key.starts_with(map::kActingGroupPrefix);
-  }
-
   void index_map(const RecordReader& records) override {
     index_checker_ = std::make_unique<canary::IndexChecker>(records);
   }
 
-  void check_change(sandbox::CommandWrites commands, const Writes& writes, const RecordReader& previous,
-                    const RecordReader& records) override {
+  void check_change(const Writes& writes, const RecordReader& previous, const RecordReader& records) override {
     const pb::EpochDelta delta = make_delta(writes, records);
     // check_records() has encoded a delta without deletions.
     if (!std::ranges::all_of(delta.writes(), &pb::Write::has_value)) check_delta_encoders(delta);
     index_checker_->check_delta(delta, previous, records);
     check_responses(records, delta.writes());
     check_admissions(records, delta.writes());
-    for (const Writes* command_writes : commands) {
-      if (!placement_limiter_.refill_balance()) return;
-      const std::vector<SampledPg> pgs = sample_pgs(*command_writes, previous, records);
-      if (pgs.empty()) continue;
-      place_pgs(pgs, records, index_checker_->get_indexes(), kPlacementBudget, placement_limiter_.start_interval());
-      placement_limiter_.finish_interval();
-    }
+    if (!placement_limiter_.refill_balance()) return;
+    const std::vector<SampledPg> pgs = sample_pgs(writes, previous, records);
+    if (pgs.empty()) return;
+    place_pgs(pgs, records, index_checker_->get_indexes(), kPlacementBudget, placement_limiter_.start_interval());
+    placement_limiter_.finish_interval();
   }
 
   void check_baseline(const Writes& writes, const RecordReader& previous, const RecordReader& records) override {

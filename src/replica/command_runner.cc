@@ -61,12 +61,10 @@ void CommandRunner::add_results_without_worker() {
   while (get_computed_index() < started_index_ && !needs_worker(get_computed_index() + 1)) {
     const bool is_cancellation =
         sequencer_.get_command(get_computed_index() + 1).command->kind() == pb::Command::CANCEL;
-    pb::Execution execution = encode_rejection(
+    add_result(encode_rejection(
         is_cancellation ? make_error(ErrorCode::kCancelled, "the request id was cancelled before a command used it")
                         : make_fault(kSandboxFailure, "the worker process faulted twice while it applied the command",
-                                     sequencer_.get_active_module()));
-    execution.set_is_state_unchecked(!computed_.empty() && computed_.back().execution.is_state_unchecked());
-    add_result(std::move(execution));
+                                     sequencer_.get_active_module())));
   }
 }
 
@@ -81,7 +79,6 @@ std::optional<CommandIndex> CommandRunner::handle_worker_result(pb::InvocationRe
   } else {
     execution = encode_rejection(std::move(*result.mutable_error()));
   }
-  execution.set_is_state_unchecked(result.is_state_unchecked());
   if (is_underestimated) execution.set_required_fuel_limit(result.fuel_limit());
   if (result.verdict() == pb::InvocationResult::FAULT) execution.set_fault_fuel_used(result.fuel_used());
   if (expected_outcomes_.empty()) {

@@ -30,8 +30,7 @@ ResultProposer::ResultProposer(const Context& context, std::optional<Mispredicti
       sealed_epoch_(context.sequencer.get_store().get_state().epoch()),
       sealed_index_(tally_.get_decided_index()),
       unsealed_bytes_(context.sequencer.get_store().get_unsealed_bytes()),
-      has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_),
-      is_state_unchecked_(context.sequencer.get_store().get_state().is_state_unchecked()) {
+      has_unsealed_published_writes_(context.sequencer.get_store().get_installed_epoch() > sealed_epoch_) {
   for (CommandIndex index = tally_.get_decided_index() + 1; index <= context.sequencer.get_accepted_index(); ++index) {
     const auto& [batch, command] = context.sequencer.get_command(index);
     if (needs_exact_epoch(batch->entry, *command)) last_single_epoch_index_ = index;
@@ -130,15 +129,12 @@ void ResultProposer::collect_results(bool may_predict) {
           outcome.writes(), [](const pb::Write& write) { return contains_key(kPublishedSections, write.key()); });
     }
     if (counts_as_unsealed) unsealed_bytes_ += execution->outcome().size();
-    is_state_unchecked_ = execution->is_state_unchecked();
     entry_bytes_ += execution->ByteSizeLong();
     *entry_.mutable_results()->add_executions() = std::move(*execution);
   }
 }
 
 bool ResultProposer::is_entry_full() const {
-  // An entry that ends within a group cannot be sealed.
-  if (is_state_unchecked_) return entry_bytes_ >= 2 * kMaxEntryBytes;
   return entry_bytes_ >= kMaxEntryBytes || entry_.results().executions_size() >= kMaxEntryResults;
 }
 
@@ -153,10 +149,7 @@ void ResultProposer::record_seal(CommandIndex last_index) {
 bool ResultProposer::propose_entry() {
   const CommandIndex last_index = get_collected_index();
   pb::Results& results = *entry_.mutable_results();
-  const bool needs_seal =
-      (is_seal_due() && last_index >= last_single_epoch_index_) || unsealed_bytes_ >= kMaxUnsealedBytes;
-  const bool is_within_group = is_state_unchecked_ && last_index < context_.sequencer.get_accepted_index();
-  results.set_seal(is_within_group ? unsealed_bytes_ >= kMaxUnsealedBytes + kMaxEntryBytes : needs_seal);
+  results.set_seal((is_seal_due() && last_index >= last_single_epoch_index_) || unsealed_bytes_ >= kMaxUnsealedBytes);
   const bool has_priority = has_priority_result();
   const bool is_due = results.executions().empty()
                           ? results.seal()

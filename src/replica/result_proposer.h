@@ -17,9 +17,9 @@ struct Misprediction {
 // Whether `command` of `entry` may store `entry.epoch()` in a record, so that no seal may precede its result.
 bool needs_exact_epoch(const pb::Commands& entry, const pb::Command& command);
 
-// Proposes the Results entries of one ballot, and seals each into an epoch, except under heavy load, while a
-// single-epoch entry is unfinished, or within a group of the check of the writes. It predicts results from this
-// member's report, in tentative entries. See docs/result-agreement.md.
+// Proposes the Results entries of one ballot, and seals each into an epoch, except under heavy load or while a
+// single-epoch entry is unfinished. It predicts results from this member's report, in tentative entries. See
+// docs/result-agreement.md.
 class ResultProposer {
  public:
   // All entries of earlier ballots must be applied. `misprediction` ended the previous ballot of this leader.
@@ -81,7 +81,6 @@ class ResultProposer {
   Duration next_seal_time_{};
   size_t unsealed_bytes_;
   bool has_unsealed_published_writes_;
-  bool is_state_unchecked_;  // After the collected results.
 };
 
 }  // namespace clustermap::replica

@@ -83,16 +83,6 @@ std::optional<pb::Execution> ResultTally::predict_result(CommandIndex index, Dig
   return *execution;
 }
 
-// Members end their groups at different commands. The decisions stop at the end of some report, and could otherwise
-// always stop within a group of the member whose executions they take.
-bool ResultTally::has_checked_report(std::string_view chain_hash) const {
-  return std::ranges::any_of(votes_.front(), [&](const Vote& vote) {
-    if (!vote.report->message.chain_hashes().ends_with(chain_hash) || vote.get_chain_hash() != chain_hash) return false;
-    const pb::Execution* execution = find_valid_execution(vote);
-    return execution != nullptr && !execution->is_state_unchecked();
-  });
-}
-
 std::optional<pb::Execution> ResultTally::take_matching_execution() {
   const size_t majority_size = context_.get_majority_size();
   for (const Vote& vote : votes_.front()) {
@@ -100,8 +90,6 @@ std::optional<pb::Execution> ResultTally::take_matching_execution() {
     if (match_count < std::min<size_t>(2, majority_size)) continue;
     pb::Execution* execution = find_valid_execution(vote);
     if (execution == nullptr || (match_count < majority_size && needs_majority(*execution))) continue;
-    if (execution->is_state_unchecked() && has_checked_report(vote.get_chain_hash()))
-      execution->clear_is_state_unchecked();
     std::optional decided = std::move(*execution);
     advance_decided_index(vote.get_chain_hash());
     return decided;

@@ -52,8 +52,6 @@ class ResultTally {
   }
   std::optional<pb::Execution> take_matching_execution();
   // Call only if no results match.
-  // Whether a report ends with `chain_hash` at the first undecided command, on a state that its worker has checked.
-  bool has_checked_report(std::string_view chain_hash) const;
   bool is_divergent() const;
 
   const Context& context_;

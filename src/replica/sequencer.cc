@@ -108,7 +108,6 @@ Installation* Sequencer::apply_chosen_entry(const pb::PaxosEntry& entry,
     for (const pb::Execution& execution : results.executions()) add_result(execution, installed_epoch);
     results.chain_hash().copy(chain_hash_.data(), chain_hash_.size());
     state.set_chain_hash(results.chain_hash());
-    state.set_is_state_unchecked(results.executions().rbegin()->is_state_unchecked());
     state.set_first_unresolved_batch(committed_count_ > 0
                                          ? unresolved_.front().batch->row_number
                                          : store_.get_history().get_range(store::Series::kCommands).end());

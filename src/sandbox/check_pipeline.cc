@@ -98,7 +98,6 @@ void CheckPipeline::check_group(std::vector<Task>& group) {
   std::string frames;
   for (Task& task : group) {
     if (task.committed) continue;
-    task.event.mutable_result()->set_is_state_unchecked(&task != last_result);
     encode_outcome(*task.event.mutable_result());
     append_frame(frames, task.event);
   }

@@ -12,7 +12,7 @@ namespace clustermap::sandbox {
 
 // Checks the writes of applied commands in groups, on a thread of its own, while the executor's thread applies later
 // commands. A result leaves the process only after the check of its group, so results keep their order. The check sees
-// the map only after the last command of a group, and the other results have `is_state_unchecked`.
+// the map after each command, so a result does not depend on its group.
 //
 // All methods are for the executor's thread. It may use the WriteCheckRunner and the descriptor only while is_idle().
 class CheckPipeline {

@@ -6,7 +6,6 @@
 #include <chrono>
 #include <csignal>
 
-#include "base/generation.h"
 #include "os/descriptors.h"
 #include "os/system_call.h"
 #include "protocol/framing.h"
@@ -123,7 +122,7 @@ class Executor {
   // A lone command is checked on this thread, which saves it the wakeup of the other.
   bool defers_check(const pb::Invocation& invocation) {
     return invocation.operation() == pb::Invocation::APPLY && invocation.command().kind() == pb::Command::MAP &&
-           may_group_checks_ && check_runner_.may_check_in_group(invocation.command_index()) &&
+           check_runner_.may_check_in_group(invocation.command_index()) &&
            (reader_.has_request() || !pipeline_.is_idle());
   }
 
@@ -161,8 +160,6 @@ class Executor {
       output.applied_index = install.command_index();
       check_runner_.discard_indexes();
     }
-    // A leader of release 0.5 would seal a state that no check has seen.
-    may_group_checks_ = has_generation(state->records);
     pipeline_.install_records(install.command_index(), state->records);
     records_.install_records(install.command_index(), std::move(state->records));
   }
@@ -173,7 +170,6 @@ class Executor {
   SharedEpochDecoder decoder_{kAllSections, /*keeps_descriptors=*/false};
   SpeculativeRecords records_;
   CheckPipeline pipeline_;
-  bool may_group_checks_ = false;
   std::optional<Clock::time_point> flush_deadline_;
 };
 

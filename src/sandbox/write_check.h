@@ -16,14 +16,10 @@ class WriteCheck {
  public:
   // Sees every published value, also one that a later command replaces. Reads no other record, so none can fail it.
   virtual void check_records(CommandWrites commands) = 0;
-  // Whether a write of `key` must be checked on the map directly after its command. Only the last of the `commands` of
-  // a check_change() writes such a key.
-  virtual bool is_order_sensitive(std::string_view key) const = 0;
   // Makes `records` the `previous` of the next check_change().
   virtual void index_map(const RecordReader& records) = 0;
-  // `writes` are the net published writes of `commands`. Afterwards, `records` are the next `previous`.
-  virtual void check_change(CommandWrites commands, const Writes& writes, const RecordReader& previous,
-                            const RecordReader& records) = 0;
+  // `writes` are the published writes of one command. Afterwards, `records` are the next `previous`.
+  virtual void check_change(const Writes& writes, const RecordReader& previous, const RecordReader& records) = 0;
   // Runs the code of that check_change() on `previous`, to see whether it fails without the command too.
   virtual void check_baseline(const Writes& writes, const RecordReader& previous, const RecordReader& records) = 0;
 

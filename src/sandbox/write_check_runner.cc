@@ -64,14 +64,6 @@ bool needs_check(const pb::Command& command, const Writes& writes) {
   }
 }
 
-// Returns the number of `commands` up to and including the first that writes an order-sensitive key.
-size_t count_step_commands(const WriteCheck& check, CommandWrites commands) {
-  const auto is_order_sensitive = [&](const pb::Write& write) { return check.is_order_sensitive(write.key()); };
-  size_t count = 1;
-  while (count < commands.size() && std::ranges::none_of(*commands[count - 1], is_order_sensitive)) ++count;
-  return count;
-}
-
 }  // namespace
 
 Writes merge_published_writes(CommandWrites commands) {
@@ -141,24 +133,21 @@ void WriteCheckRunner::check_change(uint64_t command_index, CommandWrites comman
   const LayeredRecords initial(records.get_committed_records(), records.get_speculative_writes());
   const microseconds limit = compute_cpu_limit(commands) +
                              std::min(kMaxCpuLimitForRecords, kCpuLimitPerRecord * records.get_size().record_count);
-  if (count_step_commands(*check_, commands) == commands.size())
-    return check_step(command_index, commands, published_writes, initial, limit);
+  if (commands.size() == 1) return check_command(command_index, published_writes, initial, limit);
 
-  // Another member's group may end at any of the commands, so an epoch may too, and a later command must
-  // not hide the failure of an earlier one.
+  // An epoch may end at any of the commands, and a later one must not hide the failure of an earlier one.
   WriteLayer checked_writes;
   const LayeredRecords previous(initial, checked_writes);
-  while (!commands.empty()) {
-    const CommandWrites step = commands.first(count_step_commands(*check_, commands));
-    const Writes step_writes = merge_published_writes(step);
-    check_step(command_index, step, step_writes, previous, limit);
-    for (const pb::Write& write : step_writes) checked_writes.add_write(write);
-    commands = commands.subspan(step.size());
+  for (size_t index = 0; index < commands.size(); ++index) {
+    const Writes command_writes = merge_published_writes(commands.subspan(index, 1));
+    if (command_writes.empty()) continue;
+    check_command(command_index, command_writes, previous, limit);
+    for (const pb::Write& write : command_writes) checked_writes.add_write(write);
   }
 }
 
-void WriteCheckRunner::check_step(uint64_t command_index, CommandWrites commands, const Writes& published_writes,
-                                  const RecordReader& previous, microseconds limit) {
+void WriteCheckRunner::check_command(uint64_t command_index, const Writes& published_writes,
+                                     const RecordReader& previous, microseconds limit) {
   WriteLayer layer;
   for (const pb::Write& write : published_writes) layer.add_write(write);
   const LayeredRecords changed(previous, layer);
@@ -167,11 +156,11 @@ void WriteCheckRunner::check_step(uint64_t command_index, CommandWrites commands
 
   is_checking_previous_map_ = true;
   if (!has_indexes_) run_with_cpu_limit(limit, [&] { index_map(previous); });
-  if (has_failed_before) run_with_cpu_limit(limit, [&] { check_->check_baseline(*commands[0], previous, changed); });
+  if (has_failed_before) run_with_cpu_limit(limit, [&] { check_->check_baseline(published_writes, previous, changed); });
   is_checking_previous_map_ = false;
 
   checked_command_index_ = command_index;
-  run_with_cpu_limit(limit, [&] { check_->check_change(commands, published_writes, previous, changed); });
+  run_with_cpu_limit(limit, [&] { check_->check_change(published_writes, previous, changed); });
   checked_command_index_ = 0;
 }
 

@@ -66,9 +66,8 @@ class WriteCheckRunner {
   // `command_index` is 0 for a group.
   void check_change(uint64_t command_index, CommandWrites commands, const Writes& published_writes,
                     const SpeculativeRecords& records);
-  // Only the last of `commands` may write an order-sensitive key.
-  void check_step(uint64_t command_index, CommandWrites commands, const Writes& published_writes,
-                  const RecordReader& previous, std::chrono::microseconds limit);
+  void check_command(uint64_t command_index, const Writes& published_writes, const RecordReader& previous,
+                     std::chrono::microseconds limit);
   void index_map(const RecordReader& records);
 
   WriteCheck* check_;

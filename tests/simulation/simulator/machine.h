@@ -46,7 +46,6 @@ class Machine final : private replica::Host {
   // Delays each snapshot chunk that this member sends by `delay` for each byte.
   void set_chunk_byte_delay(Duration delay) { chunk_byte_delay_ = delay; }
   void corrupt_worker() { worker_.corrupt_memory(); }
-  const Worker& get_worker() const { return worker_; }
   void kill_worker();
   void stall_worker(Duration duration);
 

@@ -72,11 +72,6 @@ std::optional<pb::InvocationResult> Worker::run_invocation() {
       result.set_response(fmt::format("{}:{}", command.request_id(), scheduler_.draw_number(3)));
     }
   }
-  if (command.body() == kGroupedCommand) {
-    result.set_is_state_unchecked(requests_.size() > 1 && requests_[1].invocation.command().body() == kGroupedCommand &&
-                                  scheduler_.draw_number(12) != 0);
-    if (!result.is_state_unchecked()) checked_indexes_.insert(invocation.command_index());
-  }
   speculative_writes_[invocation.command_index()] = writes;
   requests_.pop_front();
   return result;

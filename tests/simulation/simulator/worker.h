@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "base/ids.h"
 #include "protocol/epoch_codec.h"
@@ -17,8 +16,6 @@ inline constexpr std::string_view kWorkerCrashCommand = "!crash";        // Cras
 inline constexpr std::string_view kNondeterministicCommand = "!random";  // Has another result on every member.
 // An update that also responds with one of three values at random, so that some members agree and others do not.
 inline constexpr std::string_view kUnstableCommand = "t/unstable";
-// An update that a worker checks together with up to a few such updates behind it.
-inline constexpr std::string_view kGroupedCommand = "t/grouped";
 // A command with this fuel limit needs more.
 inline constexpr uint64_t kUnderestimatedFuelLimit = 1000;
 
@@ -40,8 +37,6 @@ class Worker {
   // Makes every later update wrong, in a way that is unique to this member, until the next load_records().
   void corrupt_memory() { is_corrupt_ = true; }
 
-  // Whether a group of kGroupedCommand has ever ended at `command_index`.
-  bool has_checked_state(CommandIndex command_index) const { return checked_indexes_.contains(command_index); }
   bool has_invocation() const { return !requests_.empty(); }
   // Runs the oldest invocation. Returns nullopt if it crashes the process.
   std::optional<pb::InvocationResult> run_invocation();
@@ -63,7 +58,6 @@ class Worker {
   RecordSet records_;
   std::map<CommandIndex, Writes> speculative_writes_;
   std::deque<Request> requests_;
-  std::set<CommandIndex> checked_indexes_;
 };
 
 }  // namespace clustermap::simulation

@@ -1,7 +1,6 @@
 // Real workers with TestWriteCheck of main.cc, which receive many commands in one write.
 #include <gmock/gmock.h>
 
-#include "base/generation.h"
 #include "unit/sandbox/invocations.h"
 #include "worker_client/worker_client.h"
 
@@ -12,8 +11,6 @@ using namespace std::chrono_literals;
 
 class CheckPipelineTest : public testing::Test {
  protected:
-  void SetUp() override { records.put_record(kGenerationKeys[0], "1"); }
-
   // Applies the commands after the answered ones, as the replica does, until all are answered or one is blamed.
   // Returns the index in `scripts` of that one.
   std::optional<size_t> apply_commands(const std::vector<std::string>& scripts) {
@@ -64,27 +61,25 @@ class CheckPipelineTest : public testing::Test {
                            }}};
 };
 
-TEST_F(CheckPipelineTest, ResultsKeepTheirOrderAndTheLastStateIsChecked) {
-  size_t unchecked_count = 0;
+TEST_F(CheckPipelineTest, CommandsAreCheckedInGroupsAndResultsKeepTheirOrder) {
   for (size_t round = 0; round < 20; ++round, first_index += 300) {
     ASSERT_EQ(apply_commands(make_scripts(300, first_index)), std::nullopt);
     ASSERT_EQ(results.size(), 300);
     for (size_t index = 0; index < results.size(); ++index)
       ASSERT_TRUE(results[index].outcome().ends_with(std::to_string(first_index + index)));
-    EXPECT_FALSE(results.back().is_state_unchecked());
-    unchecked_count += std::ranges::count(results, true, &pb::InvocationResult::is_state_unchecked);
     // The installed records end within the commands.
     records.put_record("t/a", std::to_string(first_index + 100));
     worker.refresh_records(first_index + 100);
   }
-  EXPECT_GT(unchecked_count, 0);
+  EXPECT_EQ(apply_commands({"put t/c after_group"}), std::nullopt);
   EXPECT_EQ(worker.get_restart_count(), 0);
 }
 
-TEST_F(CheckPipelineTest, EveryStateIsCheckedBeforeTheFinalization) {
-  records.delete_record(kGenerationKeys[0]);
-  ASSERT_EQ(apply_commands(make_scripts(300)), std::nullopt);
-  EXPECT_EQ(std::ranges::count(results, true, &pb::InvocationResult::is_state_unchecked), 0);
+TEST_F(CheckPipelineTest, TheMapIsCheckedAfterEachCommandOfAGroup) {
+  std::vector<std::string> scripts = make_scripts(40);
+  // The map fails only until the next command replaces `t/a`.
+  scripts[24] = "put t/b 23";
+  EXPECT_EQ(apply_commands(scripts), 24);
 }
 
 TEST_F(CheckPipelineTest, AFailureWithinAGroupIsBlamedOnItsCommand) {
@@ -118,7 +113,7 @@ TEST_F(CheckPipelineTest, ALaterWriteOfAnotherKeyDoesNotHideAFailureOnTheWholeMa
   EXPECT_EQ(apply_commands(scripts), 25);
 }
 
-TEST_F(CheckPipelineTest, EachStepOfAGroupContinuesFromThePreviousOne) {
+TEST_F(CheckPipelineTest, EachCommandOfAGroupContinuesFromThePreviousOne) {
   std::vector<std::string> scripts = make_scripts(300);
   for (size_t index = 0; index < scripts.size(); index += 3) scripts[index] = "put t/indexed v" + std::to_string(index);
   EXPECT_EQ(apply_commands(scripts), std::nullopt);

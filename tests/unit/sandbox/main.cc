@@ -8,23 +8,22 @@ namespace {
 
 // Fails on the values "crash" and "loop", on a map in which `t/b` or `t/indexed` has the value of `t/a`, and when
 // `t/indexed` loses the value "irreplaceable". It also fails if the records that it gets differ from those that the
-// writes lead to.
+// writes lead to, and on the value "after_group" unless it has had several commands in one call.
 class TestWriteCheck final : public sandbox::WriteCheck {
  public:
   void check_records(sandbox::CommandWrites commands) override {
+    has_seen_group_ |= commands.size() > 1;
     for (const Writes* writes : commands) {
       for (const pb::Write& write : *writes) {
-        if (write.value() == "crash") __builtin_trap();
+        if (write.value() == "crash" || (write.value() == "after_group" && !has_seen_group_)) __builtin_trap();
         for (volatile bool loops = write.value() == "loop"; loops;) continue;
       }
     }
   }
 
-  bool is_order_sensitive(std::string_view key) const override { return key == "t/indexed"; }
-
   void index_map(const RecordReader& records) override { indexed_value_ = records.find_record("t/a"); }
 
-  void check_change(sandbox::CommandWrites, const Writes&, const RecordReader& previous,
+  void check_change(const Writes&, const RecordReader& previous,
                     const RecordReader& records) override {
     if (previous.find_record("t/a") != indexed_value_) __builtin_trap();
     if (previous.find_record("t/indexed") == "irreplaceable" && records.find_record("t/indexed") != "irreplaceable")
@@ -39,6 +38,7 @@ class TestWriteCheck final : public sandbox::WriteCheck {
 
  private:
   std::optional<std::string> indexed_value_;
+  bool has_seen_group_ = false;
 };
 
 }  // namespace
