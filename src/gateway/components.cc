@@ -81,7 +81,7 @@ Components::Components(net::EventLoop& event_loop, const NodeConfig& node_config
       faults(loop, replica),
       relays(loop, replica),
       controller(loop, replica),
-      health(loop, replica, workers, faults, relays, tls, config),
+      health(loop, replica, workers, faults, relays, tls, config, [this] { return server.get_connection_count(); }),
       epoch_waiters(loop),
       background(loop),
       instances(loop, config.file.parent_path() / "instances.table"),

@@ -73,13 +73,14 @@ void check_budget(const RecordSet& records, std::vector<Warning>& warnings) {
       "remove unused clients and blocklist entries, or add memory and run `clustermapctl budget set`"));
 }
 
-void check_memory_limits(const RecordSet& records, std::vector<Warning>& warnings) {
+void check_memory_limits(const RecordSet& records, size_t connection_count, std::vector<Warning>& warnings) {
   const auto shortage =
-      describe_memory_shortage(read_memory_limits(), decode_map_budget(records.find_record(kMapBudgetKey)));
+      describe_memory_shortage(read_memory_limits(), decode_map_budget(records.find_record(kMapBudgetKey)), connection_count);
   if (!shortage) return;
   warnings.push_back(
       make_warning("memory_limit_low", *shortage,
-                   "raise the limit and restart the member, or lower the budget with `clustermapctl budget set`"));
+                   "raise the limit and restart the member, lower the budget with `clustermapctl budget set`, or spread "
+"watches and barriers over the members"));
 }
 
 void check_member_sites(const RecordSet& records, std::vector<Warning>& warnings) {
@@ -167,7 +168,7 @@ std::optional<Status> HealthMonitor::find_memory_verdict(const MemoryCheck& chec
   member_limits[config_.member_id] = read_memory_limits();
   for (const auto& [member_id, limits] : member_limits) {
     if (!replica_.get_state().records.find_record(map::make_member_key(member_id))) continue;
-    if (const std::optional<std::string> shortage = describe_memory_shortage(limits, check.budget)) {
+    if (const std::optional<std::string> shortage = describe_memory_shortage(limits, check.budget, /*connection_count=*/0)) {
       return Error{ErrorCode::kFailedPrecondition,
                    fmt::format("member {}: {}; raise that limit and restart the member first", member_id, *shortage)};
     }
@@ -253,7 +254,7 @@ std::vector<Warning> HealthMonitor::list_own_warnings() const {
   check_recent_fault(*latest_fault, warnings);
   const RecordSet& records = replica_.get_state().records;
   check_budget(records, warnings);
-  check_memory_limits(records, warnings);
+  check_memory_limits(records, get_connection_count_(), warnings);
   for (const QuarantinedInput& input : list_quarantined_inputs(config_.quarantine_file, records)) {
     warnings.push_back(make_warning("record_quarantined", describe_input(input),
                                     "delete or replace the record, by a command or with `clustermapd repair`, and "

@@ -16,13 +16,14 @@ Warning make_no_quorum_warning();
 class HealthMonitor {
  public:
   HealthMonitor(net::EventLoop& loop, ReplicaClient& replica, WorkerPool& workers, const FaultTracker& faults,
-                const RelayQueries& relays, net::TlsContext& tls, const NodeConfig& config)
+                const RelayQueries& relays, net::TlsContext& tls, const NodeConfig& config, std::function<size_t()> get_connection_count)
       : replica_(replica),
         workers_(workers),
         faults_(faults),
         relays_(relays),
         tls_(tls),
         config_(config),
+        get_connection_count_(std::move(get_connection_count)),
         wait_timer_(loop),
         shared_warnings_(loop, replica, [this] { return list_own_warnings(); }),
         tick_timer_(loop) {
@@ -72,6 +73,7 @@ class HealthMonitor {
   const RelayQueries& relays_;
   net::TlsContext& tls_;
   const NodeConfig& config_;
+  const std::function<size_t()> get_connection_count_;  // Of the HTTPS server.
   std::vector<net::Callback> waiters_;
   net::Timer wait_timer_;
   SharedWarnings shared_warnings_;

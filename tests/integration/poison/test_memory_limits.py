@@ -1,5 +1,7 @@
 """Members and subscribers under the resource limits of a process."""
 
+import contextlib
+import http.client
 import itertools
 import re
 import resource
@@ -72,6 +74,29 @@ def test_another_member_shows_a_low_memory_limit(create_cluster):
         return [item["member_id"] for item in observer.get_status()["health"] if item["code"] == "memory_limit_low"]
 
     wait_until(lambda: member.id in list_limited_member_ids(), "the warning memory_limit_low")
+
+
+def test_open_connections_count_towards_the_memory_limit(create_cluster):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    member.terminate()
+    # It suffices for the default budget, within the check's tolerance, and about 90 connections.
+    member.start(command_prefix=["prlimit", f"--data={1850 * MIB}"])
+    cluster.wait_for_leader(timeout_s=30)
+
+    def list_messages():
+        return [item["message"] for item in member.get_status()["health"] if item["code"] == "memory_limit_low"]
+
+    assert list_messages() == []
+    with contextlib.ExitStack() as stack:
+        for _ in range(120):
+            connection = http.client.HTTPSConnection("127.0.0.1", member.https_port, context=cluster.tls_context)
+            stack.callback(connection.close)
+            # After a request, the timeout of an idle connection applies instead of that of a request.
+            connection.request("GET", "/v1/status", headers={"Authorization": f"Bearer {cluster.admin_token}"})
+            connection.getresponse().read()
+        wait_until(lambda: any("HTTPS connections" in text for text in list_messages()), "memory_limit_low")
+    wait_until(lambda: not list_messages(), "the end of memory_limit_low")
 
 
 def test_a_client_needs_address_space_of_a_few_times_its_map(cluster, driver, key_file):
