@@ -18,7 +18,7 @@ segments, a compressor, four timer calls, and up to 60 placements.
 | Check whole `Commands` entries | Not built. The leader and the workers would have to agree on how large entries are divided, and a worker could not merge small ones |
 | A pool of processes | Not built. Each needs the speculative writes and the indexes, and a lone command would take a further process hop |
 | Bisect a failed group | Not built. Each step costs a new executor and an indexing of the map, and a single check about 0.2 ms |
-| **One thread checks whatever waits, and each result says whether its state was checked** | Chosen |
+| **One thread checks whatever waits** | Chosen |
 
 A group grows while the checking thread is busy, so that thread limits the rate only once its groups have 128 commands. A lone command is
 checked on the executor's thread, as before.
@@ -28,20 +28,9 @@ checked on the executor's thread, as before.
 - **Every published value is tried.** A value that a later command of the group replaces goes into a further set of records. Otherwise
   the result of a command would depend on its neighbors. A command that writes a pool has a set of its own, and each command keeps its
   sample of PGs.
-- **The indexes and placement see every state.** A group is checked in steps, each of which ends with a command that writes a daemon,
-  a pool, an override, an acting set or a blocklist entry.
-- **The leader seals only a state that a worker has checked.** Members end their groups at different commands, so the flag is part of the
-  result and outside the chain hash. The replicated state keeps that of the last installed result, for the next leader.
+- **The whole map is tried after each command.** Only the work on isolated records, which has most of the fixed cost, is shared.
 - **A failure is attributed only to a single check.** A crash while any result is unchecked blames nobody. The next executor checks those
   commands singly, so such poison costs one more restart.
-- A leader of 0.5 ignores the flag, so groups begin at the finalization.
-
-The first design let a `Results` entry end only with a group. That can deadlock: a member runs a crashing command only after the earlier
-results are installed, and the timeout of a result starts only then. Now an entry may end anywhere, and only the seal waits.
-
-What differs from 0.5: admission and the API's view see a client or another record without an index on the whole map only at the end of its step.
-At a seal, one member instead of two may have tried that, or none after a rejection that the leader imposes within a group. Each value
-is still tried alone.
 
 ### Checking only the net change applied poison
 
@@ -54,9 +43,27 @@ two commands in one group while the others checked them singly. Release 0.5 reje
 | Mark a daemon in, on which placement fails, and delete the pool | Both applied. The member that had checked them singly reported `result_diverged` |
 | The same, and the second is rejected as `divergent` | The failing map was published |
 
-Ending a step only before a repeated key fixed the first row alone. The present steps cost the checking thread about 5 µs per command.
+The second version divided a group into steps. Ending a step only before a repeated key fixed the first row alone, so a step ended with each
+command that wrote an indexed record or one of placement. That cost the checking thread about 5 µs per command.
 On 8 cores of a busy machine, with the reference map, two alternating runs gave 6,312 and 7,460 commands/s without them, and 7,056 and 7,160
 with them. The figures below precede the steps.
+
+### Steps still left states unchecked
+
+Admission and the API's view saw a client only at the end of its step, so a later command could hide a failure. Each result therefore said whether
+its state was checked, and the leader sealed only such states, except at a rejection that it imposed, where it had none. Ending a `Results`
+entry only with a group had deadlocked, and inheriting the flag across that rejection would leave the last command unsealed.
+
+Making each command a step removed both cases, the flag, the rule for seals and the wait for the finalization. Its worst case is a load of
+client grants alone. With one member, 1,000 writers and a load average of 150 to 185, in alternating runs of 100,000 grants:
+
+| µs per command | Steps | Each command |
+| --- | --- | --- |
+| The checking thread | 24.9, 17.4, 23.0 | 27.5, 28.2, 22.4 |
+| The executor, which is unchanged and shows the noise | 13.5, 8.4, 11.4 | 11.1, 12.5, 9.8 |
+| Their ratio | 1.8, 2.1, 2.0 | 2.5, 2.3, 2.3 |
+
+So the checking thread needs about a fifth more, or 4 µs.
 
 ## Gains
 

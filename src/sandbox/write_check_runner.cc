@@ -156,7 +156,8 @@ void WriteCheckRunner::check_command(uint64_t command_index, const Writes& publi
 
   is_checking_previous_map_ = true;
   if (!has_indexes_) run_with_cpu_limit(limit, [&] { index_map(previous); });
-  if (has_failed_before) run_with_cpu_limit(limit, [&] { check_->check_baseline(published_writes, previous, changed); });
+  if (has_failed_before)
+    run_with_cpu_limit(limit, [&] { check_->check_baseline(published_writes, previous, changed); });
   is_checking_previous_map_ = false;
 
   checked_command_index_ = command_index;

@@ -74,13 +74,13 @@ void check_budget(const RecordSet& records, std::vector<Warning>& warnings) {
 }
 
 void check_memory_limits(const RecordSet& records, size_t connection_count, std::vector<Warning>& warnings) {
-  const auto shortage =
-      describe_memory_shortage(read_memory_limits(), decode_map_budget(records.find_record(kMapBudgetKey)), connection_count);
+  const auto shortage = describe_memory_shortage(
+      read_memory_limits(), decode_map_budget(records.find_record(kMapBudgetKey)), connection_count);
   if (!shortage) return;
-  warnings.push_back(
-      make_warning("memory_limit_low", *shortage,
-                   "raise the limit and restart the member, lower the budget with `clustermapctl budget set`, or spread "
-"watches and barriers over the members"));
+  warnings.push_back(make_warning(
+      "memory_limit_low", *shortage,
+      "raise the limit and restart the member, lower the budget with `clustermapctl budget set`, or spread "
+      "watches and barriers over the members"));
 }
 
 void check_member_sites(const RecordSet& records, std::vector<Warning>& warnings) {
@@ -168,7 +168,8 @@ std::optional<Status> HealthMonitor::find_memory_verdict(const MemoryCheck& chec
   member_limits[config_.member_id] = read_memory_limits();
   for (const auto& [member_id, limits] : member_limits) {
     if (!replica_.get_state().records.find_record(map::make_member_key(member_id))) continue;
-    if (const std::optional<std::string> shortage = describe_memory_shortage(limits, check.budget, /*connection_count=*/0)) {
+    if (const std::optional<std::string> shortage =
+            describe_memory_shortage(limits, check.budget, /*connection_count=*/0)) {
       return Error{ErrorCode::kFailedPrecondition,
                    fmt::format("member {}: {}; raise that limit and restart the member first", member_id, *shortage)};
     }

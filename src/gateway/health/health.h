@@ -16,7 +16,8 @@ Warning make_no_quorum_warning();
 class HealthMonitor {
  public:
   HealthMonitor(net::EventLoop& loop, ReplicaClient& replica, WorkerPool& workers, const FaultTracker& faults,
-                const RelayQueries& relays, net::TlsContext& tls, const NodeConfig& config, std::function<size_t()> get_connection_count)
+                const RelayQueries& relays, net::TlsContext& tls, const NodeConfig& config,
+                std::function<size_t()> get_connection_count)
       : replica_(replica),
         workers_(workers),
         faults_(faults),

@@ -29,7 +29,8 @@ pb::MemoryLimits read_memory_limits() {
   return limits;
 }
 
-std::optional<std::string> describe_memory_shortage(const pb::MemoryLimits& limits, const pb::MapBudget& budget, size_t connection_count) {
+std::optional<std::string> describe_memory_shortage(const pb::MemoryLimits& limits, const pb::MapBudget& budget,
+                                                    size_t connection_count) {
   const double scale = std::max(static_cast<double>(budget.max_records()) / kDefaultMapBudget.record_count,
                                 static_cast<double>(budget.max_bytes()) / kDefaultMapBudget.byte_count);
   const double memory_mib = std::max(scale * kDefaultBudgetMib, kSmallestBudgetMib);

@@ -14,6 +14,7 @@ pb::MemoryLimits read_memory_limits();
 
 // Describes a limit that is too low for a map at `budget` and `connection_count` HTTPS connections. A field of `budget`
 // that is 0 needs no memory.
-std::optional<std::string> describe_memory_shortage(const pb::MemoryLimits& limits, const pb::MapBudget& budget, size_t connection_count);
+std::optional<std::string> describe_memory_shortage(const pb::MemoryLimits& limits, const pb::MapBudget& budget,
+                                                    size_t connection_count);
 
 }  // namespace clustermap::gateway

@@ -21,6 +21,26 @@ class SlowDisks : public Scenario {
     return scheduler.run_until([&] { return request.is_finished(); }, 30s) && request.result &&
            !request.result->has_error();
   }
+
+  // The disks are slow, then fast for `fast_duration`, and then stall. Returns whether a write 6 s later is refused.
+  bool is_refused_after_stall(Duration fast_duration) {
+    slow_down_majority(6400ms);
+    for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(1ms);
+    scheduler.run_for(fast_duration);
+    for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(10min);
+    client.submit_command(*leader, make_map_command("t/1"));
+    scheduler.run_for(6s);
+    const auto is_refused = std::make_shared<bool>(false);
+    followers[3]->post_input([is_refused](replica::Node& node) {
+      pb::ReplicaRequest::Submit submit;
+      *submit.add_commands() = make_map_command("t/2");
+      node.submit_commands(submit, [is_refused](const pb::ReplicaEvent::SubmitReply& reply) {
+        *is_refused = reply.answers(0).has_refused();
+      });
+    });
+    scheduler.run_for(3s);
+    return *is_refused;
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowDisks, testing::Range(0, 3));
 
@@ -79,23 +99,11 @@ TEST_P(SlowDisks, StallAfterSlowSyncsEndsTheQuorum) {
   EXPECT_TRUE(answer.value_or(pb::SubmitAnswer()).has_refused());
 }
 
-TEST_P(SlowDisks, WriteIsRefusedAfterAStallOfDisksThatHadRecovered) {
-  slow_down_majority(6400ms);
-  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(1ms);
-  scheduler.run_for(2min);
-  for (Machine* machine : cluster.get_machines()) machine->set_sync_latency(10min);
-  client.submit_command(*leader, make_map_command("t/1"));
-  scheduler.run_for(6s);
-  const auto is_refused = std::make_shared<bool>(false);
-  followers[3]->post_input([is_refused](replica::Node& node) {
-    pb::ReplicaRequest::Submit submit;
-    *submit.add_commands() = make_map_command("t/2");
-    node.submit_commands(submit, [is_refused](const pb::ReplicaEvent::SubmitReply& reply) {
-      *is_refused = reply.answers(0).has_refused();
-    });
-  });
-  scheduler.run_for(3s);
-  EXPECT_TRUE(*is_refused);
+TEST_P(SlowDisks, WriteIsRefusedAfterAStallOfDisksThatHadRecovered) { EXPECT_TRUE(is_refused_after_stall(2min)); }
+
+// Known issue K45: the timeouts keep the margin of the earlier slow syncs.
+TEST_P(SlowDisks, WriteIsRefusedAfterAStallOfDisksThatHadJustRecovered) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused_after_stall(15s)), "is_refused_after_stall");
 }
 
 // Known issue K44: two syncs exceed the timeout of a reply with the largest margin.

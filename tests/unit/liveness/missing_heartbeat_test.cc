@@ -1,6 +1,7 @@
 // Seeded runs in which daemons lack answers from witnesses to which they have sent no heartbeats: because they stall,
 // because the witnesses are new, or because their map shows no daemon in them.
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/liveness/simulated_fleet.h"
@@ -129,6 +130,46 @@ TEST(MissingHeartbeats, OnlyTheHalfThatHangsJustAsTheWitnessesAreSelectedGoesDow
     fleet.run_for(16s);
     EXPECT_EQ(list_failed_ids(fleet), hung_ids) << "seed " << seed;
   }
+}
+
+// Returns whether a daemon without peers is down 30 s after it hangs at `hang_time`.
+bool is_down_after_hang(ServiceTime hang_time) {
+  SimulatedFleet fleet({.racks_per_site = 5, .hosts_per_rack = 2}, /*seed=*/0);
+  fleet.run_for(hang_time);
+  fleet.daemons.back().is_hung = true;
+  fleet.run_for(30s);
+  return !fleet.daemons.back().record.up;
+}
+
+// Known issue K42: without a heartbeat it sends no mask, like a daemon that does not probe the witnesses.
+TEST(MissingHeartbeats, DaemonThatHangsBeforeItsFirstHeartbeatGoesDown) {
+  ASSERT_TRUE(is_down_after_hang(2s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_down_after_hang(0s)), "is_down_after_hang");
+}
+
+// Cuts five racks from each other, so that one stays up, and then connects the other four. Returns whether those are up
+// 30 s later.
+bool is_majority_up_after_repair(bool isolates_minority) {
+  SimulatedFleet fleet({.racks_per_site = 5, .hosts_per_rack = 2}, /*seed=*/0);
+  configure_fleet(fleet);
+  fleet.run_for(3s);
+  fleet.is_link_up = [](const Daemon& left, const Daemon& right) { return left.rack == right.rack; };
+  fleet.run_for(20s);
+  const auto is_up = [](const Daemon& daemon) { return daemon.record.up; };
+  EXPECT_EQ(std::ranges::count_if(fleet.daemons, is_up), 2);
+  const uint32_t up_rack = std::ranges::max_element(fleet.daemons, {}, is_up)->rack;
+  fleet.is_link_up = [=](const Daemon& left, const Daemon& right) {
+    return !isolates_minority || (left.rack == up_rack) == (right.rack == up_rack);
+  };
+  fleet.run_for(30s);
+  return std::ranges::all_of(fleet.daemons,
+                             [&](const Daemon& daemon) { return daemon.rack == up_rack || is_up(daemon); });
+}
+
+// Known issue K64: down daemons form no side, and their reports against the up ones hold their boots.
+TEST(MissingHeartbeats, DownMajorityBootsWhileOnlyAnIsolatedMinorityIsUp) {
+  ASSERT_TRUE(is_majority_up_after_repair(/*isolates_minority=*/false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_majority_up_after_repair(/*isolates_minority=*/true)), "is_majority_up");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "replica/admission_queue.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -316,6 +317,17 @@ TEST_F(AdmissionQueueTest, PlacementHoldDelaysOnlyPlacementChangesWithoutPriorit
   EXPECT_EQ(take_commands(/*is_placement_held=*/true), "a");
   EXPECT_FALSE(log.back()->command.may_move_pg());
   EXPECT_EQ(take_commands(), "a");
+}
+
+// Known issue K67: the commit window applies to priority commands too.
+TEST_F(AdmissionQueueTest, PriorityCommandsWithinTheBoundsOfTheLogDoNotWait) {
+  const auto count_admissions = [&](const std::string& principal, size_t body_size) {
+    for (int count = 0; count < 16; ++count)
+      EXPECT_EQ(push_command(principal, kSmallFuel, /*is_priority=*/true, body_size), "");
+    return take_commands().size();
+  };
+  ASSERT_EQ(count_admissions("a", 100), 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_admissions("b", 16 << 10), 16), "count_admissions");
 }
 
 }  // namespace

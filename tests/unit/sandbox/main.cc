@@ -23,8 +23,7 @@ class TestWriteCheck final : public sandbox::WriteCheck {
 
   void index_map(const RecordReader& records) override { indexed_value_ = records.find_record("t/a"); }
 
-  void check_change(const Writes&, const RecordReader& previous,
-                    const RecordReader& records) override {
+  void check_change(const Writes&, const RecordReader& previous, const RecordReader& records) override {
     if (previous.find_record("t/a") != indexed_value_) __builtin_trap();
     if (previous.find_record("t/indexed") == "irreplaceable" && records.find_record("t/indexed") != "irreplaceable")
       __builtin_trap();

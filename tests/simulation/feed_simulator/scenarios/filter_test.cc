@@ -1,4 +1,5 @@
 // Agents that take filtered maps, on simulated time. SubscriberProcess compares each of their epochs with the full map.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "feed_simulator/fleet.h"
@@ -123,6 +124,25 @@ TEST_P(FilterTest, AnAgentTakesTheWholeMapOnlyWhileItsRelayCannotFilter) {
   restart_members(false);
   EXPECT_TRUE(get_agent().cached_epoch->state.interest);
   EXPECT_FALSE(get_agent().get_process().is_stale());
+}
+
+// Known issue K66: the snapshot replaces the ranges on the agent's connection.
+TEST_P(FilterTest, AnAgentGetsEpochsWhileItFetchesTheWholeMap) {
+  start_fleet({.rack_count = 1, .epochs_per_second = 0});
+  for (int index = 0; index < 2000; ++index) {
+    std::string value(200, '\0');
+    for (char& byte : value) byte = static_cast<char>(fleet->scheduler.draw_number(256));
+    fleet->service.put_record(map::make_client_key(fmt::format("other{}", index)), value);
+  }
+  fleet->service.seal_epoch();
+  fleet->wait_until_current(5s);
+  get_agent().bytes_per_second = 100'000;
+  ASSERT_LT(measure_delivery(map::make_client_key("vm0")), 1s);
+
+  get_agent().request_interest(nullptr);
+  fleet->scheduler.run_for(200ms);
+  const Duration delay = measure_delivery(map::make_client_key("vm0"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 1s), "delay");
 }
 
 }  // namespace
