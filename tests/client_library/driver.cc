@@ -103,6 +103,7 @@ class Driver {
     }
     if (method == "boot_daemon") return describe_map(boot_daemon(request, timeout));
     if (method == "shut_down_daemon") return describe_map(client_->shut_down_daemon(timeout));
+    if (method == "enable_namespaces") return client_->enable_namespaces(), nullptr;
     if (method == "set_automatic_boot") return client_->set_automatic_boot(request.at("is_enabled")), nullptr;
     if (method == "has_serving_map") return client_->get_serving_map().has_value();
     if (method == "confirm_alive") return client_->confirm_alive(epoch), nullptr;

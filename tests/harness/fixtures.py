@@ -10,11 +10,13 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 from harness.agents import create_key_file
 from harness.cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, Member
+from harness.clustermapctl import Clustermapctl
 from harness.library import LineProcess
 from harness.load import list_items
 from harness.restores import restore_cluster
@@ -23,6 +25,11 @@ from harness.upgrades import LIST_PATHS
 from harness.waiting import wait_until
 
 ALL_LIST_PATHS = (*LIST_PATHS, "overrides", "attributes", "agents", "revocations", "acting-sets", "features")
+# The lists that release 0.5 lacks.
+ADDED_LIST_PATHS = (
+    "namespaces", "racks", "tombstones", "location-fences", "capacity-thresholds", "snapshot-counters",
+    "removed-snapshots", "checkpoints", "witnesses",
+)
 OBJECT_NAMES = "abcdefgh"
 DAEMON_COUNT = 5
 CLEAN = 2
@@ -41,8 +48,8 @@ def replace_cluster_id(cluster: Cluster, cluster_id: str) -> None:
     cluster.cluster_id = cluster_id
 
 
-def list_all_records(member: Member) -> dict[str, list[Any]]:
-    records = {path: list_items(member, f"/v1/{path}") for path in ALL_LIST_PATHS}
+def list_all_records(member: Member, paths: Iterable[str] = ALL_LIST_PATHS) -> dict[str, list[Any]]:
+    records = {path: list_items(member, f"/v1/{path}") for path in paths}
     # Only the read of one daemon has its alive_through_epoch.
     records["daemons"] = [member.get(f"/v1/daemons/{item['id']}").json["item"] for item in records["daemons"]]
     return records
@@ -97,6 +104,7 @@ class FixtureWriter(contextlib.ExitStack):
             location = {"host": f"host{daemon_id}", "rack": f"rack{daemon_id}", "device_class": "ssd"}
             self.apply_command("daemon.create", id=daemon_id, weight=1, public_key=self.public_key, **location)
             self.daemons.append(self.open_driver(daemon_id=daemon_id))
+            self.daemons[-1].call_method("enable_namespaces")
             self.daemons[-1].call_method("boot_daemon", addresses=[f"192.0.2.{daemon_id + 1}:6800"])
         # With these flags, no timer changes the map when a test opens it.
         for flag in ("nodown", "noout"):
@@ -148,8 +156,39 @@ class FixtureWriter(contextlib.ExitStack):
         for path, body in (("revocations", {"key_sha256": "ab" * 32}), ("budget", {"max_records": 123_456})):
             assert self.member.send_request("POST", f"/v1/{path}", body).json["status"] == "applied"
 
+    def add_site_and_tenant_records(self) -> None:
+        self.apply_command("rack.move", rack="rack0", site="east", force=True)
+        self.apply_command("client.grant", name="tenant-1", pools={}, public_keys=[self.public_key])
+        instance_keys = {"a": create_key_file(self.cluster.directory / "instance.pem")}
+        assignment = {"instance_ids": ["a"], "host": "compute", "instance_keys": instance_keys}
+        self.apply_command("client.assign", name="tenant-1", **assignment)
+        self.apply_command("host.fence", host="compute")
+        attachment = {"pool": "volumes", "namespace": "disk-1", "client": "tenant-1"}
+        self.apply_command("namespace.attach", access="rw", exclusive=True, **attachment)
+        scope = {"client_prefix": "tenant-", "scoped_reads": True}
+        self.apply_command("token.create", name="tenant", role="reader", token_sha256=hash_token("d"), **scope)
+        self.apply_command("snapshot.allocate", pool="volumes")
+        [counter] = list_items(self.member, "/v1/snapshot-counters")
+        self.apply_command("snapshot.remove", pool="volumes", id=counter["last_id"])
+        self.apply_command("capacity_threshold.set", nearly_full_percent=80, move_limit_percent=88, full_percent=96)
+        self.apply_command("daemon.create", id=9, host="host9", rack="rack0", weight=1, public_key=self.public_key)
+        daemon = self.open_driver(daemon_id=9)
+        daemon.call_method("enable_namespaces")
+        daemon.call_method("boot_daemon", addresses=["192.0.2.10:6800"])
+        daemon.call_method("shut_down_daemon")
+        self.apply_command("daemon.remove", id=9, force=True)
+        command = {"type": "flag.set", "flag": "nobackfill", "scope": "site:east"}
+        (self.cluster.directory / "import.jsonl").write_text(json.dumps(command))
+        Clustermapctl(self.cluster).run_command("import import.jsonl")
+        wait_until(lambda: list_items(self.member, "/v1/witnesses"), "the witnesses")
+
+    def list_records(self) -> dict[str, list[Any]]:
+        records = list_all_records(self.member, ALL_LIST_PATHS + ADDED_LIST_PATHS)
+        assert all(records.values()), [path for path, items in records.items() if not items]
+        return records
+
     def set_attributes(self, value: str) -> None:
-        for scope in ("cluster", "pool:volumes", "host:host0", "daemon:0"):
+        for scope in "cluster pool:volumes host:host0 daemon:0 site:east rack:rack0 device_class:ssd".split():
             self.apply_command("attribute.set", scope=scope, key="stage", value=value)
 
     def write_files(self, directory: Path) -> None:
@@ -157,12 +196,13 @@ class FixtureWriter(contextlib.ExitStack):
         self.add_daemons()
         self.add_pools()
         self.add_access_records()
+        self.add_site_and_tenant_records()
         self.set_attributes("backup")
         rejected_command = {"type": "pool.create", "name": "volumes", "pg_count": 1, "size": 3}
         expected = {
             "rejected_command": rejected_command,
             "rejected_answer": self.cluster.resolve_command(rejected_command, "rejected").json,
-            "backup_records": list_all_records(self.member),
+            "backup_records": self.list_records(),
         }
         self.cluster.run_program("backup", "save", "--config", self.member.config_file, directory / "backup")
 
@@ -181,7 +221,7 @@ class FixtureWriter(contextlib.ExitStack):
             "module": self.member.get_status()["active_module"],
             "map": client.call_method("wait_for_epoch", epoch=status["epoch"]),
             "locations": locate_objects(client),
-            "cache_records": list_all_records(self.member),
+            "cache_records": self.list_records(),
             "commands": list_items(self.member, "/v1/commands"),
             "epochs": list_epochs(self.member),
         }

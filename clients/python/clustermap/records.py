@@ -168,6 +168,7 @@ class Flag(Record):
     flag: _String
     scope: _String
     is_maintenance: _Bool = False
+    outlasts_maintenance: _Bool = False
 
 
 @dataclass(frozen=True)

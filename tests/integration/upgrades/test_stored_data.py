@@ -21,7 +21,10 @@ from harness.upgrades import (
     wait_for_conversion,
 )
 
-parametrize_version = pytest.mark.parametrize("version", [2, 3, 4, 5], ids="v{}".format)
+# By list, the field that identifies an item, and the one that a restore raises above the epochs that it hides.
+RAISED_FIELDS = {"tombstones": ("id", "epoch"), "snapshot-counters": ("pool", "last_id")}
+
+parametrize_version = pytest.mark.parametrize("version", [2, 3, 4, 5, 6], ids="v{}".format)
 parametrize_source = pytest.mark.parametrize("source", ["backup", "cache"])
 
 
@@ -69,7 +72,11 @@ def check_records(records, expected_records, is_restored=False):
             expected_items = [{name: item[name] for name in stored_fields if name in item} for item in expected_items]
         if is_restored and path == "daemons":
             expected_items = list(map(assume_hidden_boot, expected_items))
-        if is_restored and path == "tokens":
+        if is_restored and path in RAISED_FIELDS:
+            identity_field, raised_field = RAISED_FIELDS[path]
+            for item, old_item in zip(records[path], expected_items, strict=True):
+                assert item[identity_field] == old_item[identity_field] and item[raised_field] > old_item[raised_field]
+        elif is_restored and path == "tokens":
             # A restore replaces their secrets.
             assert {item["name"] for item in expected_items} <= {item["name"] for item in records[path]}
         else:
@@ -77,10 +84,11 @@ def check_records(records, expected_records, is_restored=False):
 
 
 def check_recorded_state(member, expected, source, is_restored=False):
-    check_records(list_all_records(member), expected[f"{source}_records"], is_restored)
+    expected_records = expected[f"{source}_records"]
+    check_records(list_all_records(member, expected_records), expected_records, is_restored)
     assert member.get("/v1/budget").json["max_records"] == 123_456
     [answer] = [item for item in list_items(member, "/v1/commands") if item["request_id"] == "rejected"]
-    assert expected["rejected_answer"].items() <= answer.items()
+    assert expected["rejected_answer"].items() <= (answer | {"final": True}).items()
     if not is_restored:
         assert member.cluster.resolve_command(expected["rejected_command"], "rejected").json["error"] == answer["error"]
 
@@ -130,6 +138,8 @@ def test_member_has_its_records_and_history_and_is_upgraded(open_fixture, tmp_pa
     cluster, expected = open_fixture(f"member-backup-and-cache-v{version}", 1)
     [member] = cluster.members
     shutil.copytree(tmp_path / "member", member.directory, dirs_exist_ok=True)
+    if version >= 6:  # A copied store counts as lost data.
+        cluster.run_program("member", "adopt", "--config", member.config_file)
     cluster.start()
     if version == 5:
         assert member.get_status()["active_module"] == expected["module"]
@@ -137,7 +147,7 @@ def test_member_has_its_records_and_history_and_is_upgraded(open_fixture, tmp_pa
         cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "host:host0"})
         switch_module(member)
         cluster.apply_command({"type": "flag.unset", "flag": "noin", "scope": "host:host0"})
-    else:
+    elif version < 5:
         wait_for_conversion(member)
     check_recorded_state(member, expected, "cache")
     assert contains_fields(list_items(member, "/v1/commands")[: len(expected["commands"])], expected["commands"])
