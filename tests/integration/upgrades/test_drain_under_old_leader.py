@@ -4,6 +4,7 @@ import contextlib
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, mark_known_issue
 from harness.modeled_disks import ModeledDisks
 from harness.releases import OLD_PROGRAM, requires_release
 from harness.upgrades import replace_program, transfer_leadership
@@ -29,3 +30,13 @@ def test_plan_counts_the_reports_of_an_old_leader(create_cluster):
         assert overflow["used_percent"] == 102
         command = f"daemon drain 0 --yes --member 127.0.0.1:{member.port}"
         assert "102% full" in Clustermapctl(cluster).run_command(command, 4).stderr
+
+
+@mark_known_issue("K71", "the tool relies on the `overflow` of a plan, which release 0.5 lacks")
+def test_drain_through_an_old_member_checks_the_capacity(create_cluster):
+    cluster = create_cluster(OLD_PROGRAM, member_count=1)
+    with contextlib.closing(UnguardedDisks(cluster)):
+        process = Clustermapctl(cluster).start_process("daemon drain 0 --dry-run")
+        output = "".join(process.communicate())
+        assert process.returncode in (0, 4), output
+        check_promise("102% full" in output, f"the drain is not refused for its capacity: {output}")
