@@ -53,9 +53,18 @@ void CapacityGuard::advance_time(std::shared_ptr<const UsageModel> model, Servic
   model_ = std::move(model);
   now_ = now;
   if (model_ != nullptr && model_->is_complete) summary_.reset();
+  prepare_projection();
   for (; !gateway_requests_.empty() && gateway_requests_.front().deadline <= now; gateway_requests_.pop_front())
     open_query_ids_.erase(gateway_requests_.front().query.query_id());
   start_judgement();
+}
+
+// Placing all PGs of a cell takes 0.7 s, for which the first request of a leadership would otherwise wait.
+void CapacityGuard::prepare_projection() {
+  if (is_prepared_ || is_suspended_ || model_ == nullptr || model_->daemons.empty()) return;
+  is_prepared_ = true;
+  background_.run_task([this, records = state_.records] { return (projection_.prepare_placements(records), true); },
+                       [](bool) {});
 }
 
 void CapacityGuard::clear_requests(ServiceTime now) {
@@ -69,6 +78,7 @@ void CapacityGuard::clear_requests(ServiceTime now) {
   reservations_.clear();
   commands_.clear();
   ++term_;
+  is_prepared_ = false;
   background_.run_task([this] { return (projection_ = {}, true); }, [](bool) {});
 }
 

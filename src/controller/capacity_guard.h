@@ -76,6 +76,7 @@ class CapacityGuard {
 
   std::shared_ptr<const UsageModel> select_model() const;
   std::vector<Request> take_requests(Queue& queue, const UsageModel& model) const;
+  void prepare_projection();
   void start_judgement();
   void finish_judgement(Queue& queue, std::vector<Request> requests, const CapacityProjection::Verdict& verdict);
   void reserve_writes(const pb::ControllerQuery& query);
@@ -93,6 +94,7 @@ class CapacityGuard {
   std::map<CommandKind, Commands> commands_;
   bool has_new_permission_ = false;
   bool is_suspended_ = false;
+  bool is_prepared_ = false;
   bool is_judging_ = false;
   bool has_served_gateway_ = false;    // In the last judgement. The two queues alternate.
   ServiceTime command_resume_time_{};  // Before it, no command that does not fit is judged again.

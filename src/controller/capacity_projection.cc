@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "map/capacity_thresholds.h"
 #include "map/keys.h"
@@ -35,47 +36,57 @@ bool covers_reporting_daemons(const UsageModel& model, const RecordSet& records)
 
 }  // namespace
 
-void CapacityProjection::sum_pool(const fb::Pool& pool) {
-  const std::span<const DaemonId> ids = placements_.get_pool(pool.id()).get_daemon_ids();
-  SummedPool& summed = summed_pools_[pool.id()];
-  summed.pg_count = pool.pg_count();
-  summed.daemon_ids.resize(ids.size(), map::kNoDaemon);
-  const size_t size = ids.size() / std::max(pool.pg_count(), 1U);
+// `ids` has as many elements as `summed.daemon_ids`.
+void CapacityProjection::replace_copies(SummedPool& summed, std::span<const DaemonId> ids) {
+  const size_t size = ids.size() / std::max<size_t>(summed.copy_bytes.size(), 1);
   for (size_t index = 0; index < ids.size(); ++index) {
     if (summed.daemon_ids[index] == ids[index]) continue;
-    const uint64_t copy_bytes = model_->get_copy_bytes(pool, index / size);
+    const uint64_t copy_bytes = summed.copy_bytes[index / size];
     const DaemonId previous_id = std::exchange(summed.daemon_ids[index], ids[index]);
     if (previous_id != map::kNoDaemon) placed_bytes_[previous_id] -= copy_bytes;
     if (ids[index] != map::kNoDaemon) placed_bytes_[ids[index]] += copy_bytes;
   }
 }
 
+void CapacityProjection::remove_copies(SummedPool& summed) {
+  replace_copies(summed, std::vector(summed.daemon_ids.size(), map::kNoDaemon));
+}
+
+void CapacityProjection::sum_pool(const fb::Pool& pool) {
+  const std::span<const DaemonId> ids = placements_.get_pool(pool.id()).get_daemon_ids();
+  SummedPool& summed = summed_pools_[pool.id()];
+  if (summed.copy_bytes.size() != pool.pg_count() || summed.daemon_ids.size() != ids.size()) {
+    remove_copies(summed);
+    summed.daemon_ids.resize(ids.size(), map::kNoDaemon);
+    summed.copy_bytes.resize(pool.pg_count());
+    for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) summed.copy_bytes[pg] = model_->get_copy_bytes(pool, pg);
+  }
+  replace_copies(summed, ids);
+}
+
 void CapacityProjection::update_placed_bytes(const RecordSet& records) {
   placements_.update_placements(records);
-  std::vector<const fb::Pool*> pools;
-  size_t unchanged_count = 0;
+  std::set<PoolId> pool_ids;
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
     if (pool == nullptr || key != map::make_pool_key(pool->id())) return true;
-    pools.push_back(pool);
-    const auto summed = summed_pools_.find(pool->id());
-    if (summed != summed_pools_.end() && summed->second.pg_count == pool->pg_count() &&
-        summed->second.daemon_ids.size() == placements_.get_pool(pool->id()).get_daemon_ids().size()) {
-      ++unchanged_count;
-    }
+    pool_ids.insert(pool->id());
+    sum_pool(*pool);
     return true;
   });
-  if (summed_pools_.empty() || unchanged_count < summed_pools_.size()) {
-    summed_pools_.clear();
-    placed_bytes_.clear();
+  for (auto& [id, summed] : summed_pools_) {
+    if (!pool_ids.contains(id)) remove_copies(summed);
   }
-  for (const fb::Pool* pool : pools) sum_pool(*pool);
+  std::erase_if(summed_pools_, [&](const auto& entry) { return !pool_ids.contains(entry.first); });
 }
 
 CapacityProjection::Verdict CapacityProjection::judge_change(const std::shared_ptr<const UsageModel>& model,
                                                              const RecordSet& before, const RecordSet& after) {
   if (model->is_summary && !covers_reporting_daemons(*model, after)) return {.needs_reports = true};
-  if (std::exchange(model_, model) != model) summed_pools_.clear();
+  if (std::exchange(model_, model) != model) {
+    summed_pools_.clear();
+    placed_bytes_.clear();
+  }
   // The thresholds of the same request apply.
   const fb::CapacityThresholdsT thresholds = map::read_capacity_thresholds(after);
   const double limit_percent = thresholds.move_limit_percent - (model->is_summary ? kSummaryMarginPercent : 0);

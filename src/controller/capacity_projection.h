@@ -21,17 +21,21 @@ class CapacityProjection {
 
   // Places only the PGs that may differ from those of the previous call, so `after` should follow that call's.
   Verdict judge_change(const std::shared_ptr<const UsageModel>& model, const RecordSet& before, const RecordSet& after);
+  // Places all PGs of `records`, so that the first judge_change() need not.
+  void prepare_placements(const RecordSet& records) { placements_.update_placements(records); }
 
  private:
   using PlacedBytes = absl::flat_hash_map<DaemonId, uint64_t>;
   // The placements that `placed_bytes_` sums.
   struct SummedPool {
-    uint32_t pg_count = 0;
+    std::vector<uint64_t> copy_bytes{};  // By PG.
     std::vector<DaemonId> daemon_ids{};
   };
 
   void update_placed_bytes(const RecordSet& records);
   void sum_pool(const fb::Pool& pool);
+  void replace_copies(SummedPool& summed, std::span<const DaemonId> ids);
+  void remove_copies(SummedPool& summed);
 
   std::shared_ptr<const UsageModel> model_;
   PlacementTable placements_;

@@ -11,6 +11,9 @@ std::vector<std::string_view> list_changed_keys(const RecordSet& previous, const
   const Section section = get_section(prefix);
   if (previous.get_section_digest(section) == current.get_section_digest(section)) return {};
   std::vector<std::pair<std::string_view, std::string_view>> previous_records;
+  const auto is_same_memory = [](std::string_view left, std::string_view right) {
+    return left.data() == right.data() && left.size() == right.size();
+  };
   previous.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
     previous_records.emplace_back(key, value);
     return true;
@@ -18,6 +21,12 @@ std::vector<std::string_view> list_changed_keys(const RecordSet& previous, const
   std::vector<std::string_view> keys;
   auto record = previous_records.begin();
   current.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
+    // Two versions of a section share most records.
+    if (record != previous_records.end() && is_same_memory(record->first, key) &&
+        is_same_memory(record->second, value)) {
+      ++record;
+      return true;
+    }
     for (; record != previous_records.end() && record->first < key; ++record) keys.push_back(record->first);
     if (record == previous_records.end() || record->first != key || (record++)->second != value) keys.push_back(key);
     return true;
@@ -32,7 +41,10 @@ PoolPlacements::PoolPlacements(const fb::Pool& pool)
       size_(std::min(pool.size(), map::kMaxPlacementSize)),
       is_erasure_(pool.erasure_k() > 0),
       daemon_ids_(size_t{size_} * pool.pg_count()),
-      up_masks_(pool.pg_count()) {}
+      up_masks_(pool.pg_count()) {
+  seeds.reserve(pool.pg_count());
+  for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) seeds.push_back(compute_seed(pool, pg));
+}
 
 map::Placement PoolPlacements::get_placement(uint32_t pg) const {
   map::Placement placement{
@@ -126,54 +138,72 @@ void PlacementTable::mark_pinned_pgs(const RecordSet& records, const Changes& ch
     std::vector<bool>& is_updated = pool->second.is_updated;
     for (uint64_t pg = first_pg; pg < std::min(first_pg + pg_count, is_updated.size()); ++pg) is_updated[pg] = true;
   };
-  const auto mark_records = [&]<typename Table>(std::string_view prefix, uint32_t pg_count, const Table*) {
-    const auto mark_key = [&](std::string_view key) {
-      mark_pgs(map::parse_key_number(key.substr(0, key.rfind('/'))), map::parse_key_number(key), pg_count);
-    };
-    std::ranges::for_each(list_changed_keys(records_, records, prefix), mark_key);
-    if (changes.daemons.is_empty()) return;
-    records.scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
-      const auto* record = map::decode_record<Table>(value);
-      if (record != nullptr && record->daemons() != nullptr && changes.daemons.may_contain_any(*record->daemons()))
-        mark_key(key);
-      return true;
-    });
+  const auto mark_key = [&](std::string_view key, uint32_t pg_count) {
+    mark_pgs(map::parse_key_number(key.substr(0, key.rfind('/'))), map::parse_key_number(key), pg_count);
   };
-  mark_records(map::kOverridePrefix, 1, static_cast<const fb::Override*>(nullptr));
-  mark_records(map::kActingGroupPrefix, map::kActingGroupSize, static_cast<const fb::ActingGroup*>(nullptr));
+  for (const std::string_view key : list_changed_keys(records_, records, map::kOverridePrefix)) mark_key(key, 1);
+  for (const std::string_view key : list_changed_keys(records_, records, map::kActingGroupPrefix))
+    mark_key(key, map::kActingGroupSize);
+  if (changes.daemons.is_empty()) return;
+  for (auto& [pool_id, pool] : pools_) {
+    for (const auto& [pg, ids] : pool.unplaced_ids) {
+      if (changes.daemons.may_contain_any(ids)) pool.is_updated[pg] = true;
+    }
+  }
+  records.scan_records(map::kActingGroupPrefix, {}, [&](std::string_view key, std::string_view value) {
+    const auto* group = map::decode_record<fb::ActingGroup>(value);
+    if (group != nullptr && group->daemons() != nullptr && changes.daemons.may_contain_any(*group->daemons()))
+      mark_key(key, map::kActingGroupSize);
+    return true;
+  });
 }
 
 void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool, const Changes& changes) {
   const std::string device_class(map::to_view(pool.device_class()));
   const map::Topology& topology = topologies_.try_emplace(device_class, records, device_class).first->second;
-  std::optional<map::PlacementFilter> filter;
-  if (const auto previous = changes.previous_topologies.find(device_class);
-      previous != changes.previous_topologies.end()) {
-    filter.emplace(previous->second, topology);
-  }
+  const auto previous_topology = changes.previous_topologies.find(device_class);
+  const bool has_moved_daemons = previous_topology != changes.previous_topologies.end();
   const map::BlockTopologyView& blocks = map::TopologyViews(topology).blocks;
   std::vector<map::BlockSubset> moved_daemons;
+  double max_weight = 0;
   for (const DaemonId id : changes.moved_ids) {
-    if (const auto* daemon = blocks.find_daemon(id)) map::add_subset_daemon(moved_daemons, *daemon);
+    const auto* daemon = blocks.find_daemon(id);
+    if (daemon == nullptr) continue;
+    map::add_subset_daemon(moved_daemons, *daemon);
+    max_weight = std::max(max_weight, daemon->weight);
   }
   PoolPlacements& placements = pools_.at(pool.id());
+  const uint32_t shard_count = map::get_draw_shard_count(pool);
+  std::optional<map::PlacementFilter> filter;  // Constructing it compares all hosts, and most pools do not need it.
   const auto may_move_pg = [&](uint32_t pg) {
     const float cutoff = placements.cutoffs[pg];
-    return cutoff == kNoCutoff ? filter->may_move_pg(pool, pg) : may_precede_cutoff(moved_daemons, pool, pg, cutoff);
+    if (cutoff != kNoCutoff)
+      return may_precede_cutoff(moved_daemons, max_weight, placements.seeds[pg], shard_count, cutoff);
+    if (!filter) filter.emplace(previous_topology->second, topology);
+    return filter->may_move_pg(pool, pg);
   };
   const uint32_t placement_pg_count = map::get_placement_pg_count(pool);
-  for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) {
+  const uint32_t pg_count = pool.pg_count();
+  for (uint32_t pg = 0; pg < pg_count; ++pg) {
     // A PG that is placed like its parent also has its parent's override.
     const bool follows_parent = pg >= placement_pg_count && placements.is_updated[map::compute_ancestor_pg(pg, pg)];
     if (!placements.is_updated[pg] && !follows_parent &&
         (changes.moved_ids.empty() || !placements.may_use_daemon(pg, changes.moved_daemons)) &&
-        !(filter && may_move_pg(pg))) {
+        !(has_moved_daemons && may_move_pg(pg))) {
       if (!changes.up_states.empty() && placements.may_use_daemon(pg, changes.daemons))
         placements.update_up_states(pg, changes.up_states);
       continue;
     }
     auto placement = map::locate_pg(records, topology, pool, pg);
-    placements.cutoffs[pg] = placement ? compute_cutoff(blocks, pool, *placement) : kNoCutoff;
+    const auto entry = map::find_pg_override(records, pool, pg);
+    placements.cutoffs[pg] =
+        placement && entry ? compute_cutoff(blocks, pool, *placement, entry->daemon_ids) : kNoCutoff;
+    placements.unplaced_ids.erase(pg);
+    for (const uint32_t id : entry ? entry->daemon_ids : std::span<const uint32_t>()) {
+      if (id != map::kNoDaemon &&
+          !(placement && std::ranges::count(placement->daemons, std::optional<DaemonId>(id)) > 0))
+        placements.unplaced_ids[pg].emplace_back(id);
+    }
     placements.set_placement(placement ? *std::move(placement) : map::Placement{pg, {}, {}, {}});
     placements.is_updated[pg] = true;
     ++computed_count_;

@@ -50,7 +50,11 @@ class PoolPlacements {
 
   // By PG: it or one of its daemons may have changed in the last update of the table.
   std::vector<bool> is_updated;
-  std::vector<float> cutoffs;  // By PG. See controller/score_cutoff.h.
+  // By PG. See controller/score_cutoff.h.
+  std::vector<float> cutoffs;
+  std::vector<uint64_t> seeds;
+  // By PG, if it has any: the daemons that its override names and its placement lacks.
+  absl::flat_hash_map<uint32_t, std::vector<DaemonId>> unplaced_ids;
 
  private:
   uint32_t size_ = 0;

@@ -8,28 +8,31 @@ namespace {
 using map::BlockTopologyView;
 using map::DrawSequence;
 
-uint64_t compute_seed(const fb::Pool& pool, uint32_t pg) {
-  return map::compute_pg_seed(pool.id(), map::get_placement_pg(pool, pg));
-}
+constexpr double kNoScore = std::numeric_limits<double>::infinity();
 
 // A draw that is forbidden stays forbidden, so only the first draw of a daemon and a shard can be selected.
 double find_first_score(const BlockTopologyView& topology, DaemonId id, uint64_t seed, uint32_t shard,
                         uint32_t shard_count) {
   const BlockTopologyView::Block* block = topology.find_block(id / BlockTopologyView::kBlockSize);
   const uint32_t offset = id % BlockTopologyView::kBlockSize;
-  if (block == nullptr || (block->id_mask >> offset & 1) == 0) return kNoCutoff;
+  if (block == nullptr || (block->id_mask >> offset & 1) == 0) return kNoScore;
   const int64_t end_time = DrawSequence::get_end_time(shard_count);
   for (DrawSequence sequence(seed, block->hash, shard_count); sequence.get_next_time() < end_time;) {
     const map::Draw draw = sequence.take_draw();
     if (draw.offset == offset && draw.shard == shard)
       return map::compute_draw_score(draw.time, block->get_daemon(offset).weight);
   }
-  return kNoCutoff;
+  return kNoScore;
 }
 
 }  // namespace
 
-float compute_cutoff(const BlockTopologyView& topology, const fb::Pool& pool, const map::Placement& placement) {
+uint64_t compute_seed(const fb::Pool& pool, uint32_t pg) {
+  return map::compute_pg_seed(pool.id(), map::get_placement_pg(pool, pg));
+}
+
+float compute_cutoff(const BlockTopologyView& topology, const fb::Pool& pool, const map::Placement& placement,
+                     std::span<const uint32_t> override_ids) {
   if (map::uses_version_1(pool, placement.pg) || placement.daemons.size() != pool.size()) return kNoCutoff;
   const uint64_t seed = compute_seed(pool, placement.pg);
   const uint32_t shard_count = map::get_draw_shard_count(pool);
@@ -37,24 +40,10 @@ float compute_cutoff(const BlockTopologyView& topology, const fb::Pool& pool, co
   for (uint32_t index = 0; index < placement.daemons.size(); ++index) {
     const std::optional<DaemonId> id = placement.daemons[index];
     if (!id) return kNoCutoff;
+    if (index < override_ids.size() && override_ids[index] == *id) continue;
     score = std::max(score, find_first_score(topology, *id, seed, pool.erasure_k() > 0 ? index : 0, shard_count));
   }
   return std::nextafter(static_cast<float>(score), kNoCutoff);
-}
-
-bool may_precede_cutoff(std::span<const map::BlockSubset> daemons, const fb::Pool& pool, uint32_t pg, float cutoff) {
-  if (daemons.empty()) return false;
-  const uint64_t seed = compute_seed(pool, pg);
-  const uint32_t shard_count = map::get_draw_shard_count(pool);
-  for (const map::BlockSubset& subset : daemons) {
-    const int64_t time_bound = map::compute_sequence_bound(cutoff, subset.max_weight, shard_count);
-    if (time_bound == DrawSequence::get_end_time(shard_count)) return true;
-    if (DrawSequence::compute_first_time_bound(seed, subset.hash) >= time_bound) continue;
-    for (DrawSequence sequence(seed, subset.hash, shard_count); sequence.get_next_time() < time_bound;) {
-      if ((subset.id_mask >> sequence.take_draw().offset & 1) != 0) return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace clustermap::controller

@@ -50,6 +50,7 @@ TEST(PlacementTableTest, UpdatesByCutoffsEqualANewTable) {
     fb::OverrideT entry = test::make_override(pool.id, engine() % kPgCount, {});
     entry.daemons.assign(pool.size, map::kNoDaemon);
     entry.daemons[engine() % pool.size] = engine() % kDaemonCount;
+    if (engine() % 2 == 0) std::ranges::generate(entry.daemons, [&] { return engine() % kDaemonCount; });
     entry.is_pinned = engine() % 2 == 0;
     test::put_object(records, entry);
 
