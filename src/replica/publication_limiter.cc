@@ -131,6 +131,9 @@ void PublicationLimiter::update_rate() {
     is_slow_start_ = delay_ratio < kSlowStartEndRatio;
     factor = is_slow_start_ ? kSlowStartFactor : 1 / std::max(kSlowStartOvershoot, delay_ratio);
   }
+  // A long delay has also cut the steady rates, so their flows need this rate until they have been learned again.
+  is_recovering_ = delay_ms_ > kMaxSteadyDelayMs || (is_recovering_ && rate_ < kInitialRate);
+  if (is_recovering_ && delay_ratio < kSlowStartEndRatio) factor = std::max(factor, kSlowStartFactor);
   if (delay_ms_ > kOverloadDelayMs && rate_ > kGuaranteedRate) factor = std::min(factor, kOverloadFactor);
   // A rate that is not used up is not tested, so it does not grow.
   if (error >= 0 && exhaustion_time_ < update_time_) return;

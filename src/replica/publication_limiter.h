@@ -74,6 +74,7 @@ class PublicationLimiter {
   paxos::Duration batch_time_{};  // The commands that have arrived by then form the current batch.
   double batch_bytes_ = 0;
   bool is_slow_start_ = true;
+  bool is_recovering_ = false;  // After a long delay, the rate grows as in slow start until it is kInitialRate.
   uint32_t delay_ms_ = 0;
   double normal_delay_ms_ = 0;  // The mean of `delay_ms_` without bulk writes.
   double previous_error_ = 0;

@@ -258,6 +258,16 @@ TEST_F(PublicationControlTest, ShortStallOfTheFleetSparesASteadyFlow) {
   EXPECT_LT(run_load(3s, 1, 1).max_normal_wait, 50ms);
 }
 
+TEST_F(PublicationControlTest, SteadyFlowRecoversSoonAfterALongStallOfTheFleet) {
+  start_fleet(10'000);
+  normal_rate = 1000;
+  run_load(8s, 1, 1);
+  for (SubscriberHost& host : fleet->subscriber_hosts) host.read_time = 800ms;
+  run_load(1s, 1, 1);
+  for (SubscriberHost& host : fleet->subscriber_hosts) host.read_time = 0ms;
+  EXPECT_LT(run_load(10s, 1, 1).max_normal_wait, 1500ms);
+}
+
 TEST_F(PublicationControlTest, SteadyFlowSlowsDownBeforeAFleetThatLosesCapacityTurnsStale) {
   start_fleet(10'000);
   normal_rate = 2000;
