@@ -5,6 +5,26 @@
 #include "map/placement_inputs.h"
 
 namespace clustermap::controller {
+namespace {
+
+void place_pg(PoolPlacements& placements, const RecordSet& records, map::TopologyViews topology, const fb::Pool& pool,
+              uint32_t pg) {
+  auto located = map::locate_pg(records, topology, pool, pg);
+  const bool is_located = static_cast<bool>(located);
+  map::Placement placement = is_located ? *std::move(located) : map::Placement{pg, {}, {}, {}};
+  const auto entry = map::find_pg_override(records, pool, pg);
+  const std::span<const uint32_t> override_ids = entry ? entry->daemon_ids : std::span<const uint32_t>();
+  placements.cutoffs[pg] = is_located ? compute_cutoff(topology.blocks, pool, placement, override_ids) : kNoCutoff;
+  placements.unplaced_ids.erase(pg);
+  for (const uint32_t id : override_ids) {
+    if (id != map::kNoDaemon && std::ranges::count(placement.daemons, std::optional<DaemonId>(id)) == 0)
+      placements.unplaced_ids[pg].emplace_back(id);
+  }
+  placements.set_placement(std::move(placement));
+  placements.is_updated[pg] = true;
+}
+
+}  // namespace
 
 std::vector<std::string_view> list_changed_keys(const RecordSet& previous, const RecordSet& current,
                                                 std::string_view prefix) {
@@ -194,18 +214,7 @@ void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool,
         placements.update_up_states(pg, changes.up_states);
       continue;
     }
-    auto placement = map::locate_pg(records, topology, pool, pg);
-    const auto entry = map::find_pg_override(records, pool, pg);
-    placements.cutoffs[pg] =
-        placement && entry ? compute_cutoff(blocks, pool, *placement, entry->daemon_ids) : kNoCutoff;
-    placements.unplaced_ids.erase(pg);
-    for (const uint32_t id : entry ? entry->daemon_ids : std::span<const uint32_t>()) {
-      if (id != map::kNoDaemon &&
-          !(placement && std::ranges::count(placement->daemons, std::optional<DaemonId>(id)) > 0))
-        placements.unplaced_ids[pg].emplace_back(id);
-    }
-    placements.set_placement(placement ? *std::move(placement) : map::Placement{pg, {}, {}, {}});
-    placements.is_updated[pg] = true;
+    place_pg(placements, records, topology, pool, pg);
     ++computed_count_;
   }
 }
