@@ -18,6 +18,7 @@ _NO_DAEMON = 2**31 - 1
 _ERASURE_POOL_TYPE = 3
 _RJENKINS_HASH = 2
 _PLACEMENT_VERSION = 2
+_MIN_WEIGHT = 0.00001
 _FLAGS = {name: name for name in ("noout", "nodown", "noup", "noin", "nobackfill", "norecover")}
 _FLAGS |= {"pauserd": "pause", "pausewr": "pause"}
 # They describe Ceph's own formats.
@@ -95,6 +96,22 @@ class _Converter:
             }
             for daemon_id, location in self._topology.locations.items()
         ]
+
+    def activate_holders(self, daemons: list[Any], overrides: list[Any]) -> None:
+        """Placement replaces a pinned daemon that is out or has weight 0, although it may hold a PG's only copy."""
+        holder_ids = {daemon_id for override in overrides for daemon_id in override["daemons"]}
+        holders = [item for item in daemons if item["id"] in holder_ids and not (item["in"] and item["weight"])]
+        for item in holders:
+            item |= {"in": True, "weight": _MIN_WEIGHT}
+        text = f"these OSDs are out or have weight 0 but hold PGs, so they are in with weight {_MIN_WEIGHT:.5f}"
+        self._add_note(f"{text} until you drain them", [f"osd.{item['id']}" for item in holders])
+
+    def replace_pool_id_0(self, pools: list[Any]) -> None:
+        """The first pool of a cluster that is older than Ceph 12 has that id. No object's PG depends on it."""
+        for pool in pools:
+            if pool["id"] == 0:
+                pool["id"] = max(self._dump.get("pool_max", 0), *(other["id"] for other in pools)) + 1
+                self._notes.append(f"pool {pool['name']}: ids start at 1, so its id 0 becomes {pool['id']}")
 
     def convert_flags(self) -> list[Any]:
         flags_by_scope = {"cluster": self._dump["flags"].split(",")}
@@ -188,6 +205,8 @@ def convert_cluster(invocation: Invocation) -> None:
         items |= {"pool": converter.convert_pools(), "flag": converter.convert_flags()}
         items["override"] = [item for pool in items["pool"] for item in converter.pin_pgs(pool, mappings)]
         _check_pg_ids(items["pool"], mappings)
+        converter.activate_holders(items["daemon"], items["override"])
+        converter.replace_pool_id_0(items["pool"])
     state = {kind: {format_record_name(kind, item): item for item in items[kind]} for kind in items}
     sys.stdout.write(format_state(state, notes))
     for note in notes:

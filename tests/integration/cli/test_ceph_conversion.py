@@ -60,6 +60,25 @@ def test_every_pg_keeps_its_pool_id_its_objects_and_its_daemons(create_cluster):
     assert ctl.get_json("pool show next")["item"]["id"] == 9
 
 
+def test_pool_with_id_0_and_osds_that_are_being_emptied_keep_their_pgs(create_cluster, directory):
+    out_id, weightless_id, _ = MAPPINGS["2.0"]
+    osd_dump, crush_dump = (json.loads((directory / f"{name}-dump.json").read_text()) for name in ("osd", "crush"))
+    osd_dump["pools"][0]["pool"] = 0
+    osd_dump["osds"][out_id] |= {"in": 0, "weight": 0}
+    for item in (item for bucket in crush_dump["buckets"] for item in bucket["items"] if item["id"] == weightless_id):
+        item["weight"] = 0
+    (directory / "osd-dump.json").write_text(json.dumps(osd_dump))
+    (directory / "crush-dump.json").write_text(json.dumps(crush_dump))
+    file = directory / "pg-mappings.txt"
+    file.write_text(file.read_text().replace("\n2.0\t", "\n0.0\t"))
+    state = convert_dumps(directory)
+    assert state["notes"][-2].endswith(f"until you drain them: osd.{out_id}, osd.{weightless_id}")
+    assert state["notes"][-1].endswith("its id 0 becomes 9")
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    ctl.run_command("apply -", input_text=json.dumps(state))
+    assert ctl.cluster.members[0].get("/v1/placement?pool=_mgr&pg=0").json["daemons"] == MAPPINGS["2.0"]
+
+
 def test_rules_become_the_fields_of_pools_and_the_rest_is_listed():
     state = convert_dumps(DUMP_DIRECTORY)
     fields = ("failure_domain", "device_class", "sites", "copies_per_site")
