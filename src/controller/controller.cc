@@ -133,6 +133,11 @@ class Controller {
     return true;
   }
 
+  void clear_reports(ServiceTime now) {
+    status_.clear_notices();
+    capacity_.clear_requests(now);
+  }
+
   void add_epoch(std::optional<std::vector<std::string_view>> changed_keys) {
     const auto is_input = [](std::string_view key) {
       return contains_key(to_mask(Section::kTopology) | to_mask(Section::kPools), key);
@@ -140,6 +145,11 @@ class Controller {
     // The epochs that had a quarantined record count as skipped, so that their placements do not outlast its repair.
     if ((!changed_keys || std::ranges::any_of(*changed_keys, is_input)) && update_placement_inputs())
       changed_keys.reset();
+    // The time for the first reports starts again when the daemons are admitted.
+    if (const bool is_restoring_now = is_restoring(records_);
+        std::exchange(is_restoring_, is_restoring_now) != is_restoring_now) {
+      clear_reports(get_service_time());
+    }
     peering_.add_epoch(replica_.get_state().records, replica_.get_state().epoch, changed_keys, get_service_time());
     status_.add_epoch(changed_keys, get_service_time());
     capacity_.add_epoch(changed_keys);
@@ -191,15 +201,13 @@ class Controller {
     if (!replica_.is_stale()) service_time_ += std::min<net::Clock::duration>(tick_duration, kMaxTickDuration);
     const ServiceTime now = get_service_time();
     // No daemon is admitted while the generation is restoring, so its silence means nothing.
-    const bool is_leader = is_leading() && !is_restoring(replica_.get_state().records);
+    const bool is_leader = is_leading() && !is_restoring_;
     if (!is_leader) {
       leadership_start_time_ = os::BootClock::now();
       tracker_.clear_notices(now);
       failures_.schedule.set_leadership_start(now);
       sources_.clear_notices();
-      status_.clear_notices();
       peering_.clear_notices();
-      capacity_.clear_requests(now);
       balancer_.restart_interval(now);
     }
     const bool is_scan_due = now >= next_scan_time_;
@@ -209,9 +217,12 @@ class Controller {
       // Releases old versions while no epoch arrives, and the memory of a replica process that was replaced.
       add_epoch(std::vector<std::string_view>());
     }
-    if (!is_leader) return;
+    if (!is_leading()) return clear_reports(now);
+    // A restoring generation takes commands, so it answers their queries like any leader that has no reports.
     status_.advance_time(now);
     capacity_.advance_time(status_.get_usage_model(), now);
+    if (is_restoring_ && is_scan_due) status_.scan_reports(now);
+    if (!is_leader) return;
     submit_sources(now);
     run_paced(next_failure_time_, [&] {
       const CommandBodies failures = tracker_.list_failures(now);
@@ -338,6 +349,7 @@ class Controller {
   NoticeQueue notices_;
   const RecordSet& records_;
   bool has_placement_inputs_ = true;  // See check_placement_inputs().
+  bool is_restoring_ = false;
   RelayClocks relay_clocks_;
   feed::TimePoint leadership_start_time_ = os::BootClock::now();
   LivenessTracker tracker_;

@@ -10,6 +10,7 @@ from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.modeled_disks import ModeledDisks
+from harness.restores import restore_cluster, save_backup
 from harness.subscribers import create_daemon, grant_client
 from harness.upgrades import transfer_leadership
 from integration.guards.test_routine_work import run_runbook
@@ -138,6 +139,18 @@ def test_new_leader_refuses_before_it_has_reports(create_disks):
     leader = disks.cluster.wait_for_leader()
     transfer_leadership(next(member for member in disks.cluster.members if member is not leader))
     assert_refusal(disks.cluster.resolve_command(MARK_OUT))
+
+
+def test_restoring_generation_answers_like_a_leader_without_reports(create_disks):
+    disks = create_disks()
+    cluster = disks.cluster
+    backup_file = save_backup(cluster, cluster.directory / "backup")
+    disks.close()
+    restore_cluster(cluster, "--file", backup_file, finishes=False)
+    wait_until(lambda: cluster.members[0].get("/v1/usage").status == 200, "an answer of the controller")
+    cluster.apply_command({"type": "daemon.reweight", "id": 0, "weight": 1.1})
+    refusal = cluster.resolve_command({"type": "daemon.mark_down", "id": 0})
+    assert refusal.json["error"]["code"] == "unsafe_change"
 
 
 def test_runbook_relieves_a_full_daemon_with_a_wrong_weight(create_disks):
