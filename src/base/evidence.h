@@ -30,7 +30,7 @@ enum class ClaimKind : char {
   kSafeToMaintain = 'm',
   kSafeToRelease = 'x',        // No PG needs a disk that this epoch or an earlier one retired.
   kSafeMinSize = 'n',          // No PG of the pool with this id stops serving because of its higher `min_size`.
-  kFitsCapacity = 'c',         // The writes fill no daemon. The number is 0.
+  kFitsCapacity = 'c',         // The writes fill no daemon. The number is a hash of their fields.
   kBootEpoch = 'b',            // The `up_from_epoch` of a named daemon.
   kHasReports = 'r',           // 1 if the map records a daemon's status report, otherwise 0.
   kGuardedRequestCount = 'w',  // The requests that have passed on status reports.

@@ -196,13 +196,18 @@ std::vector<pb::ReplicaStatus::Warning> CapacityGuard::list_warnings() const {
   return warnings;
 }
 
-// Returns the first request that can be judged and, unless that is separate, all others that are not.
+// Returns the first request that can be judged and, unless that is separate, all others that are not. No two of them
+// write the same key, because a judgement sees only the last value.
 std::vector<CapacityGuard::Request> CapacityGuard::take_requests(Queue& queue, const UsageModel& model) const {
   std::vector<Request> requests;
   Queue remaining;
+  std::set<std::string> keys;
+  const auto is_key_taken = [&keys](const pb::Write& write) { return keys.contains(write.key()); };
   for (Request& request : queue) {
     const bool is_ready = request.query.min_epoch() <= state_.epoch && !(request.needs_reports && model.is_summary);
-    if (is_ready && (requests.empty() || !(requests.front().is_separate || request.is_separate))) {
+    if (is_ready && (requests.empty() || !(requests.front().is_separate || request.is_separate)) &&
+        std::ranges::none_of(request.query.writes(), is_key_taken)) {
+      for (const pb::Write& write : request.query.writes()) keys.insert(write.key());
       requests.push_back(std::move(request));
     } else {
       remaining.push_back(std::move(request));

@@ -140,7 +140,7 @@ Effect CommandAdmission::check_preconditions(const pb::InvocationResult& result,
     capacity_query_ = make_capacity_query(preconditions, result);
   }
   preconditions.remove_claims(ClaimKind::kForcedRecord);
-  // The check of capacity does not become stale, so such a command waits for a guarded one like any other.
+  // No change of another record makes the check of capacity stale, so such a command waits for a guarded one too.
   command_.set_may_move_pg(result.may_move_pg() &&
                            preconditions.get_count() == (capacity_query_.checks_capacity() ? 1 : 0));
   if (!preconditions.is_empty()) command_.set_evidence(preconditions.encode() + abi::encode_deadline(timestamp_ms));

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "controller/capacity_guard.h"
@@ -237,6 +238,17 @@ TEST_F(CapacityTest, PermitsOnlyOneOfConcurrentChangesThatDoNotFitTogether) {
   EXPECT_THAT(risks, ElementsAre("", "", risk, risk));
 }
 
+TEST_F(CapacityTest, JudgesEachOfConcurrentChangesOfOneRecord) {
+  add_pool({{800, {0}}, {150, {1}}, {150, {2}}});
+  analyze_reports({800, 150, 150, 0, 0, 0});
+  std::array<std::optional<std::string>, 3> risks;
+  start_query({make_move(2, {4})}, risks[0]);
+  start_query({make_move(1, {0})}, risks[1]);
+  start_query({make_move(1, {3})}, risks[2]);
+  run_until([&] { return std::ranges::count(risks, std::optional<std::string>()) == 0; });
+  EXPECT_THAT(risks, ElementsAre("", "daemon 0 would be 95% full and exceed move_limit_percent 90", ""));
+}
+
 TEST_F(CapacityTest, ReservationLastsUntilItsRecordChangesOrItsEvidenceExpires) {
   add_small_pgs();
   const auto is_reserved = [this] { return !judge_writes({make_move(2, {0})}).empty(); };
@@ -252,6 +264,16 @@ TEST_F(CapacityTest, ReservationLastsUntilItsRecordChangesOrItsEvidenceExpires) 
   EXPECT_TRUE(is_reserved());
   apply_write(make_move(1, {1}));
   EXPECT_FALSE(is_reserved());
+}
+
+// Known issue K80: a reservation also frees space, and the leader does not learn that its command has failed.
+TEST_F(CapacityTest, SpaceThatAnUnappliedChangeWouldFreeIsNotAvailable) {
+  add_pool({{600, {0}}, {200, {0}}, {150, {1}}});
+  analyze_reports({800, 150, 0, 0, 0, 0});
+  EXPECT_NE(judge_writes({make_move(2, {0})}), "");
+  EXPECT_EQ(judge_writes({make_move(1, {2})}, false), "");
+  const std::string risk = judge_writes({make_move(2, {0})});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(risk, ""), "risk");
 }
 
 TEST_F(CapacityTest, HoldsOnlyTheCommandsThatDoNotFit) {

@@ -231,6 +231,31 @@ TEST_F(EvidenceTest, EveryUnforcedChangeOfPlacementNeedsACheckOfCapacityOnceADae
   EXPECT_FALSE(abi::Claims(mark_down.evidence()).contains(abi::ClaimKind::kFitsCapacity));
 }
 
+TEST_F(EvidenceTest, CheckOfCapacityBecomesStaleOnlyByAnotherFieldOfItsRecord) {
+  map.apply_valid_command(make_daemon_command("mark_out", 1));
+  record_reports();
+  const auto get_permitted_command = [this](const json& body) {
+    Admission admission({.is_current = true}, {});
+    auto dry_run = std::get<Admission::RunDryRun>(admission.start(make_command(body.dump())));
+    dry_run.invocation.set_timestamp_ms(map.timestamp_ms);
+    const pb::InvocationResult result = invoke_natively(map.records, abi::Operation::kAdmit, dry_run.invocation);
+    admission.handle_dry_run(dry_run.invocation, &result);
+    return std::get<Admission::SubmitCommand>(admission.handle_controller_answer(pb::ControllerAnswer())).command;
+  };
+  const pb::Command reweight = get_permitted_command(R"({"type": "daemon.reweight", "id": 1, "weight": 7})"_json);
+  EXPECT_EQ(apply_after_change(reweight, make_daemon_command("mark_in", 1)), "stale_evidence");
+  for (const json& change : {R"({"type": "daemon.reweight", "id": 1, "weight": 6})"_json,
+                             make_daemon_command("mark_down", 1, true), make_daemon_command("mark_out", 2)}) {
+    EXPECT_EQ(apply_after_change(reweight, change), "applied") << change;
+  }
+  const pb::Command resize =
+      get_permitted_command(R"({"type": "pool.update", "name": "volumes", "size": 4, "min_size": 2})"_json);
+  const json split = R"({"type": "pool.update", "name": "volumes", "pg_count": 128, "force": true})"_json;
+  EXPECT_EQ(apply_after_change(resize, split), "stale_evidence");
+  EXPECT_EQ(apply_after_change(resize, R"({"type": "pool.update", "name": "volumes", "quota_bytes": 8})"_json),
+            "applied");
+}
+
 TEST_F(EvidenceTest, SplitInTheSameBatchIsJudged) {
   record_reports();
   const json split = R"({"type": "pool.update", "name": "volumes", "pg_count": 128, "placement_pg_count": 128})"_json;
