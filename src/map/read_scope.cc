@@ -4,14 +4,12 @@
 
 #include "base/section.h"
 #include "map/access.h"
+#include "map/attributes.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 
 namespace clustermap::map {
 namespace {
-
-// No client has this name.
-constexpr std::string_view kHiddenClientName = "@other";
 
 // Returns the part of `key` at `index`, where slashes separate the parts.
 std::string_view get_key_part(std::string_view key, size_t index) {
@@ -46,6 +44,10 @@ bool ReadScope::may_contain_key(std::string_view key) const {
   // These keys have their pool's id after the kind.
   if (get_section(key) == Section::kPools || key.starts_with(kNamespacePrefix))
     return contains_pool(parse_key_number(get_key_part(key, 2)));
+  if (key.starts_with(kAttributePrefix)) {
+    const auto scope = parse_attribute_scope(get_key_part(key, 2));
+    return !scope || scope->kind != AttributeScope::Kind::kPool || contains_pool(scope->id);
+  }
   return get_section(key) == Section::kTopology || key.starts_with(kLocationFencePrefix) ||
          key.starts_with(kTokenPrefix);
 }

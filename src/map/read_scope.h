@@ -13,6 +13,9 @@ struct Token;
 
 namespace clustermap::map {
 
+// Replaces the name of a client outside a scope. No client has this name.
+inline constexpr std::string_view kHiddenClientName = "@other";
+
 // What a token with `scoped_reads` sees. Every read, list and watch of records by such a token goes through this class.
 // A record of the access or system section is hidden unless this class knows its kind.
 class ReadScope {

@@ -30,7 +30,7 @@ void put_sorted_table(std::vector<std::unique_ptr<Table>>& tables, const Table& 
   }
 }
 
-Status check_writer_count(const fb::NamespaceT& record, std::string_view changed_client) {
+Status check_writer_count(const RecordReader& records, const fb::NamespaceT& record, std::string_view changed_client, const std::optional<map::ReadScope>& read_scope) {
   if (std::ranges::none_of(record.attachments, &fb::AttachmentT::is_exclusive)) return {};
   size_t writer_count = 0;
   std::string_view other_writer;
@@ -40,13 +40,14 @@ Status check_writer_count(const fb::NamespaceT& record, std::string_view changed
     if (attachment->client != changed_client) other_writer = attachment->client;
   }
   if (writer_count <= 1) return {};
+  if (read_scope && !read_scope->contains_client(records, other_writer)) other_writer = map::kHiddenClientName;
   return make_error(kFailedPrecondition, "namespace", "namespace ", record.name, " would be exclusive with ",
                     writer_count, " writers; detach client ", other_writer, " first, or earlier in the same batch");
 }
 
 }  // namespace
 
-Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb::NamespaceGrantT& grant) {
+Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb::NamespaceGrantT& grant, const std::optional<map::ReadScope>& read_scope) {
   const std::string key = map::make_namespace_key(grant.pool_id, grant.name);
   fb::NamespaceT record = load_namespace(transaction, key);
   record.pool_id = grant.pool_id;
@@ -54,7 +55,7 @@ Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb:
   put_sorted_table(record.attachments,
                    fb::AttachmentT{.client = client.name, .access = grant.access, .is_exclusive = grant.is_exclusive},
                    [](const fb::AttachmentT& attachment) { return std::string_view(attachment.client); });
-  RETURN_IF_ERROR(check_writer_count(record, client.name));
+  RETURN_IF_ERROR(check_writer_count(transaction, record, client.name, read_scope));
   if (record.attachments.size() > kMaxAttachmentCount) {
     return make_error(kLimitExceeded, "namespace", "namespace ", grant.name, " has the maximum of ",
                       kMaxAttachmentCount, " attachments; grant further readers the pool");

@@ -234,7 +234,7 @@ Status run_command(const Request& request) {
   RETURN_IF_ERROR(execution.apply_commands());
   RETURN_IF_ERROR(check_changes_condition(transaction, *document));
   RETURN_IF_ERROR(check_preconditions(transaction));
-  if (is_preview) return write_preview(transaction, execution.is_batch());
+  if (is_preview) return write_preview(transaction, execution.is_batch(), find_read_scope(*caller));
   record_placement_change(transaction);
   write_response(transaction);
   return {};

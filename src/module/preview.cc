@@ -226,7 +226,7 @@ void write_fence_commits(map::JsonWriter& writer, const Transaction& transaction
 
 }  // namespace
 
-Status write_preview(const Transaction& transaction, bool is_batch) {
+Status write_preview(const Transaction& transaction, bool is_batch, const std::optional<map::ReadScope>& read_scope) {
   const PreviousRecords previous_records(transaction);
   map::JsonWriter writer;
   writer.begin_object();
@@ -234,8 +234,14 @@ Status write_preview(const Transaction& transaction, bool is_batch) {
   size_t change_count = 0;
   for (const auto& [key, previous_value] : previous_records.get_changed_values()) {
     const HostRecords::ReadScope scope(transaction);
-    const auto value = transaction.find_record(key);
+    auto value = transaction.find_record(key);
     if (value == previous_value || !contains_key(kPublishedSections, key)) continue;
+    std::optional<std::string> visible_value;
+    if (read_scope) {
+      if (value) visible_value = read_scope->filter_value(transaction, key, *value);
+      if (!visible_value && !(previous_value && read_scope->filter_value(previous_records, key, *previous_value))) continue;
+      value = visible_value;
+    }
     ++change_count;
     if (writer.get_text().size() < kMaxChangesBytes) map::write_change(writer, transaction, key, value);
   }

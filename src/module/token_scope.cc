@@ -29,6 +29,14 @@ bool is_live_owner(const RecordReader& records, std::string_view token_name) {
 // A client's mask is 0 for all sections.
 bool has_access_section(SectionMask sections) { return sections == 0 || (sections & to_mask(Section::kAccess)) != 0; }
 
+// Whether the command gives its client, or an instance of it, a key.
+bool has_public_key(const JsonValue& fields) {
+  const JsonValue* instance_keys = fields.find_member("instance_keys");
+  return fields.has_member("public_keys") ||
+         (instance_keys != nullptr &&
+          std::ranges::any_of(instance_keys->children, [](const JsonValue& key) { return !key.text.empty(); }));
+}
+
 Status check_pools(const RecordReader& records, const fb::Token& token, const fb::Client* client,
                    const JsonValue& fields) {
   if (token.pool_ids() == nullptr) return {};
@@ -93,6 +101,10 @@ bool is_pool_in_scope(const fb::Token& token, PoolId pool_id) {
   return ids == nullptr || std::binary_search(ids->data(), ids->data() + ids->size(), pool_id);
 }
 
+std::optional<map::ReadScope> find_read_scope(const Caller& caller) {
+  return caller.token == nullptr ? std::nullopt : map::ReadScope::find_for_token(*caller.token);
+}
+
 Status check_token_scope(const RecordReader& records, const Caller& caller, std::string_view type_name,
                          const JsonValue& fields) {
   if (caller.role == Role::kEnroller) return check_agent_is_new(records, fields);
@@ -123,11 +135,11 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
   }
   if (type_name != "blocklist.add" && !token.has_client_prefix() && owner != to_view(token.name()) &&
       is_live_owner(records, owner)) {
-    return make_error(kForbidden, field, "client ", name, " belongs to the token ", owner,
+    return make_error(kForbidden, field, "client ", name, " belongs to ",
+                      token.has_scoped_reads() ? "another token" : concatenate_text("the token ", owner),
                       "; use that token, or one with a client_prefix");
   }
-  const bool sets_keys = type_name != "client.grant" && fields.has_member("public_keys");
-  if (token.has_scoped_reads() && sets_keys && client != nullptr && has_access_section(client->sections())) {
+  if (token.has_scoped_reads() && type_name != "client.grant" && has_public_key(fields) && client != nullptr && has_access_section(client->sections())) {
     return make_error(kForbidden, field, "client ", name, " receives the access section, and token ",
                       to_view(token.name()), " has scoped_reads; use client.grant, which removes that section");
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/read_scope.h"
 #include "module/commands/command.h"
 
 // Which clients an orchestrator may change.
@@ -9,6 +10,8 @@ namespace clustermap::module {
 inline constexpr std::string_view kUnknownFenceOwner = "@unknown";
 
 bool is_pool_in_scope(const fb::Token& token, PoolId pool_id);
+// Returns nullopt if `caller` may read everything. Dry runs and error messages are reads too.
+std::optional<map::ReadScope> find_read_scope(const Caller& caller);
 
 // Returns `forbidden` if the command `type_name` with the validated `fields` is outside the scope of the caller's
 // token, or does anything but add a fence to a client of another orchestrator.

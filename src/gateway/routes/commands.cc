@@ -111,7 +111,10 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
 
   void perform_effect(CommandAdmission::FindFeatureGap& effect) {
     find_feature_gap(services_.relays, services_.replica, exchange_->caller.principal, effect.features,
-                     [this, owner = shared_from_this()](const Result<std::string>& gap) {
+                     [this, owner = shared_from_this()](Result<std::string> gap) {
+                       // The gap may name any client.
+                       if (exchange_->caller.read_scope && gap && !gap->empty())
+                         *gap = "a subscriber or a relay lacks the feature that this command requires";
                        dispatch_effect(admission_.handle_feature_gap(gap));
                      });
   }

@@ -43,7 +43,7 @@ Status attach_client(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(check_version(command, found->record == nullptr ? 0 : found->record->version()));
   RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kNamespaces));
   fb::ClientT client = map::unpack_record(*found->client);
-  RETURN_IF_ERROR(attach_namespace(transaction, client, grant));
+  RETURN_IF_ERROR(attach_namespace(transaction, client, grant, find_read_scope(command.caller)));
   return transaction.put_record(found->client_key, client);
 }
 

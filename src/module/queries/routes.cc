@@ -5,6 +5,7 @@
 #include "base/encoding.h"
 #include "module/kinds/record_kind.h"
 #include "module/queries/scoped_records.h"
+#include "module/token_scope.h"
 
 namespace clustermap::module {
 namespace {
@@ -94,7 +95,7 @@ Status run_query(const Request& request) {
   const auto caller = authenticate_request(records, request);
   RETURN_IF_ERROR(caller);
   std::optional<ScopedRecords> scoped_records;
-  if (auto scope = caller->token == nullptr ? std::nullopt : map::ReadScope::find_for_token(*caller->token))
+  if (auto scope = find_read_scope(*caller))
     scoped_records.emplace(*std::move(scope));
   std::string_view target = request.body;
   const std::string_view path = take_until(target, '?');

@@ -6,6 +6,9 @@ import re
 
 import pytest
 
+from clustermap import Client
+from clustermapctl import epochs, undo_plan
+from clustermapctl.operation import UsageError
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.open_requests import start_request
@@ -129,6 +132,16 @@ def test_watch_skips_other_tenants_and_gets_own_deletion(member, token):
     assert list_changes(json.load(watch.getresponse())) == [(name, False)]
 
 
+def test_attributes_of_other_pools_are_hidden(member):
+    scopes = ["cluster", "pool:blue", "pool:green"]
+    commands = [{"type": "attribute.set", "scope": scope, "key": "key", "value": "1"} for scope in scopes]
+    epoch = member.cluster.apply_command({"type": "batch", "commands": commands})["epoch"]
+    for token, expected_scopes in [("by-prefix", scopes), ("by-pool", scopes[:2])]:
+        assert [item["scope"] for item in member.get("/v1/attributes", token=token).json["items"]] == expected_scopes
+        page = member.get(f"/v1/epochs?since={epoch}&kind=attribute", token=token).json
+        assert list_changes(page) == [(f"{scope} key", True) for scope in expected_scopes]
+
+
 def test_client_that_leaves_the_scope_is_deleted_from_the_watch(member):
     epoch = member.cluster.apply_command(make_grant("blue-moved", blue="rw"))["epoch"]
     for pools in ({"green": "rw"}, {"green": "r"}, {"blue": "r"}):
@@ -144,12 +157,97 @@ def test_keys_of_a_scoped_token_never_get_the_access_section(member):
 
     member.cluster.apply_command(make_grant("blue-by-admin"))
     set_keys = {"type": "client.set_keys", "name": "blue-by-admin", "public_keys": PUBLIC_KEYS}
-    assert send_command(set_keys) == "forbidden"
+    assignment = {"type": "client.assign", "name": "blue-by-admin", "instance_ids": ["a"]}
+    binding = assignment | {"instance_keys": {"a": base64.b64encode(bytes(range(1, 33))).decode()}}
+    assert send_command(set_keys) == send_command(binding) == "forbidden"
+    assert send_command(assignment | {"instance_keys": {"a": ""}}) is None
     assert send_command(make_grant("blue-by-admin") | {"sections": ["topology", "pools", "access"]}) == "forbidden"
     assert send_command(make_grant("blue-by-admin")) is None
-    assert send_command(set_keys) is None
+    assert send_command(set_keys) is None and send_command(binding) is None
     for name in ("blue-1", "blue-by-admin"):
         assert member.get(f"/v1/clients/{name}").json["item"]["sections"] == ["topology", "pools"]
+
+
+@pytest.mark.parametrize("token", ["by-prefix", "by-pool"])
+def test_dry_run_is_filtered_like_a_watch(member, token):
+    name = f"blue-previewed-{token}"
+    assert member.send_command(make_grant(name, blue="r"), token=token).status == 200
+    member.cluster.apply_command(make_attachment("blue", name, name))
+    member.cluster.apply_command(make_attachment("blue", name, f"{HIDDEN}-in-both-pools"))
+    with Client(member.cluster.client_config_file, token=token) as client:
+        preview = client.preview_command({"type": "client.revoke", "name": name})
+    assert [change["kind"] for change in preview["changes"]] == ["client", "namespace"]
+    assert preview["change_count"] == 2 and HIDDEN not in json.dumps(preview)
+    member.cluster.apply_command({"type": "client.revoke", "name": name})
+    member.cluster.apply_command(
+        {"type": "namespace.detach", "pool": "blue", "namespace": name, "client": f"{HIDDEN}-in-both-pools"}
+    )
+
+
+def test_errors_name_no_other_tenant(member):
+    member.cluster.apply_command(make_grant(f"{HIDDEN}-writer", green="r"))
+    exclusive = {"access": "rw", "exclusive": True}
+    member.cluster.apply_command(make_attachment("blue", "disk", f"{HIDDEN}-writer") | exclusive)
+    assert member.send_command(make_grant("blue-second-writer"), token="by-pool").status == 200
+    for command, code in [
+        (make_attachment("blue", "disk", "blue-second-writer") | exclusive, "failed_precondition"),
+        ({"type": "client.revoke", "name": f"{HIDDEN}-without-grants"}, "forbidden"),
+    ]:
+        error = member.send_command(command, token="by-pool").json["error"]
+        assert error["code"] == code and not re.search(f"{HIDDEN}-(writer|token)", error["message"])
+    member.cluster.apply_command({"type": "client.revoke", "name": f"{HIDDEN}-writer"})
+
+
+def test_missing_feature_names_no_other_tenant(create_cluster):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    cluster.apply_command({"type": "pool.create", "name": "blue", "pg_count": 1, "size": 3, "placement_version": 1})
+    fields = {"name": "blue", "token_sha256": hash_token("blue"), "scoped_reads": True}
+    cluster.apply_command({"type": "token.create"} | fields | SCOPES["by-prefix"])
+    cluster.apply_command(make_grant("blue-1"))
+    connection = send_hello(cluster, member.subscriber_port, grant_client(cluster, HIDDEN, {}), features=1)
+    expect_event(connection, "heartbeat")
+    for token in (None, "blue"):
+        error = member.send_command(make_attachment("blue", "disk", "blue-1"), token=token).json["error"]
+        assert error["code"] == "unsafe_change" and (HIDDEN in error["message"]) == (token is None)
+
+
+def test_barrier_is_available_after_a_client_has_left_the_scope(member):
+    for command in (make_grant("blue-leaving"), {"type": "client.revoke", "name": "blue-leaving"}):
+        member.cluster.apply_command(make_grant("blue-leaving", blue="rw"))
+        epoch = member.send_command(command, token="by-pool").json["epoch"]
+        assert member.get("/v1/clients/blue-leaving", token="by-pool").status == 404
+        assert member.get(f"/v1/barrier?epoch={epoch}&client=blue-leaving", token="by-pool").status == 200
+
+
+def wait_for_seal(member):
+    assert member.get("/v1/flags?consistency=linearizable").status == 200
+
+
+def test_undo_restores_nothing_that_a_hidden_command_of_its_epoch_has_deleted(member, monkeypatch):
+    fence = {"client": "blue-1", "instance_id": "lifted"}
+    member.cluster.apply_command(make_grant("blue-revoked", blue="rw"))
+    member.cluster.apply_command({"type": "blocklist.add"} | fence)
+    wait_for_seal(member)
+    grant = make_grant("blue-undone", blue="rw")
+    commands = [{"type": "client.revoke", "name": "blue-revoked"}, {"type": "blocklist.remove"} | fence, grant]
+    log_index = member.send_command({"type": "batch", "commands": commands}, token="by-prefix").json["log_index"]
+    with Client(member.cluster.client_config_file, token="by-prefix") as client:
+        # The token sees this if another principal has sent the first two commands in the same epoch.
+        result = epochs.find_result(client, log_index) | {"body": json.dumps(grant)}
+        monkeypatch.setattr(epochs, "find_result", lambda *_: result)
+        plan = undo_plan.plan_undo(client, log_index)
+    assert plan.commands == [{"type": "client.revoke", "name": "blue-undone", "if_version": log_index}]
+
+
+def test_undo_does_not_revoke_a_client_that_has_entered_the_scope(member):
+    member.cluster.apply_command(make_grant("blue-entering"))
+    wait_for_seal(member)
+    result = member.send_command(make_attachment("blue", "entered", "blue-entering"), token="by-pool").json
+    with Client(member.cluster.client_config_file, token="by-pool") as client:
+        with pytest.raises(UsageError, match="outside the scope"):
+            undo_plan.plan_undo(client, result["log_index"])
+    member.cluster.apply_command({"type": "client.revoke", "name": "blue-entering"})
 
 
 def test_tool_works_with_a_scoped_token(member):
