@@ -30,7 +30,8 @@ void put_sorted_table(std::vector<std::unique_ptr<Table>>& tables, const Table& 
   }
 }
 
-Status check_writer_count(const RecordReader& records, const fb::NamespaceT& record, std::string_view changed_client, const std::optional<map::ReadScope>& read_scope) {
+Status check_writer_count(const RecordReader& records, const fb::NamespaceT& record, std::string_view changed_client,
+                          const std::optional<map::ReadScope>& read_scope) {
   if (std::ranges::none_of(record.attachments, &fb::AttachmentT::is_exclusive)) return {};
   size_t writer_count = 0;
   std::string_view other_writer;
@@ -47,7 +48,8 @@ Status check_writer_count(const RecordReader& records, const fb::NamespaceT& rec
 
 }  // namespace
 
-Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb::NamespaceGrantT& grant, const std::optional<map::ReadScope>& read_scope) {
+Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb::NamespaceGrantT& grant,
+                        const std::optional<map::ReadScope>& read_scope) {
   const std::string key = map::make_namespace_key(grant.pool_id, grant.name);
   fb::NamespaceT record = load_namespace(transaction, key);
   record.pool_id = grant.pool_id;

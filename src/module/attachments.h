@@ -11,7 +11,8 @@ namespace clustermap::module {
 
 // Adds or replaces the attachment of `client`. Returns `failed_precondition` if an exclusive namespace would have two
 // writers, and `limit_exceeded` for too many attachments. The error names no client outside `read_scope`.
-Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb::NamespaceGrantT& grant, const std::optional<map::ReadScope>& read_scope);
+Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb::NamespaceGrantT& grant,
+                        const std::optional<map::ReadScope>& read_scope);
 
 // Removes the attachments of `client` that `is_selected` accepts, and deletes each namespace that has no other.
 Status detach_namespaces(Transaction& transaction, fb::ClientT& client,

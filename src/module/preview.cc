@@ -239,7 +239,8 @@ Status write_preview(const Transaction& transaction, bool is_batch, const std::o
     std::optional<std::string> visible_value;
     if (read_scope) {
       if (value) visible_value = read_scope->filter_value(transaction, key, *value);
-      if (!visible_value && !(previous_value && read_scope->filter_value(previous_records, key, *previous_value))) continue;
+      if (!visible_value && !(previous_value && read_scope->filter_value(previous_records, key, *previous_value)))
+        continue;
       value = visible_value;
     }
     ++change_count;

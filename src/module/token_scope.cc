@@ -139,7 +139,8 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
                       token.has_scoped_reads() ? "another token" : concatenate_text("the token ", owner),
                       "; use that token, or one with a client_prefix");
   }
-  if (token.has_scoped_reads() && type_name != "client.grant" && has_public_key(fields) && client != nullptr && has_access_section(client->sections())) {
+  if (token.has_scoped_reads() && type_name != "client.grant" && has_public_key(fields) && client != nullptr &&
+      has_access_section(client->sections())) {
     return make_error(kForbidden, field, "client ", name, " receives the access section, and token ",
                       to_view(token.name()), " has scoped_reads; use client.grant, which removes that section");
   }

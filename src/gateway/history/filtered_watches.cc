@@ -2,6 +2,7 @@
 
 #include "gateway/history/record_namer.h"
 #include "map/keys.h"
+#include "map/record_codec.h"
 #include "map/record_json.h"
 
 namespace clustermap::gateway {
@@ -14,6 +15,36 @@ constexpr size_t kMaxEpochCount = 8192;
 constexpr size_t kMaxByteCount = 16 << 20;
 constexpr size_t kOverheadBytesPerChange = 256;
 constexpr auto kIdleTimeout = 10s;
+
+// The clients to whose tokens the namespaces of an epoch may be visible: those that are attached afterwards, and those
+// whose records it writes, as it does for each detachment. Other tenants' watches then need not read the history.
+class NamespaceClients {
+ public:
+  explicit NamespaceClients(const pb::EpochDelta& delta) : delta_(delta) {}
+
+  bool is_hidden(const ChangeName& change, const ChangeFilter& filter) {
+    if (!filter.scope || !change.key.starts_with(map::kNamespacePrefix)) return false;
+    if (!names_) collect_names();
+    const std::string& prefix = filter.scope->get_client_prefix();
+    const auto name = names_->lower_bound(prefix);
+    return name == names_->end() || !name->starts_with(prefix);
+  }
+
+ private:
+  void collect_names() {
+    names_.emplace();
+    for (const pb::Write& write : delta_.writes()) {
+      if (write.key().starts_with(map::kClientPrefix)) names_->insert(write.key().substr(map::kClientPrefix.size()));
+      if (!write.key().starts_with(map::kNamespacePrefix) || !write.has_value()) continue;
+      const auto* record = map::decode_record<fb::Namespace>(write.value());
+      if (record == nullptr) continue;
+      for (const fb::Attachment* attachment : *record->attachments()) names_->insert(attachment->client()->str());
+    }
+  }
+
+  const pb::EpochDelta& delta_;
+  std::optional<std::set<std::string>> names_;
+};
 
 }  // namespace
 
@@ -55,10 +86,13 @@ void FilteredWatches::handle_delta(const pb::EpochDelta& delta) {
     byte_count_ -= epochs_.front().byte_count;
     epochs_.pop_front();
   }
+  NamespaceClients clients(delta);
   for (const ChangeName& change : epochs_.back().changes) {
     for (const WatchIndex::WatchId id : index_.find_watches(change)) {
       const auto watch = watches_.find(id);
-      if (watch != watches_.end() && watch->second.first_epoch <= delta.epoch()) resume_watch(id, delta.epoch());
+      if (watch != watches_.end() && watch->second.first_epoch <= delta.epoch() &&
+          !clients.is_hidden(change, watch->second.filter))
+        resume_watch(id, delta.epoch());
     }
   }
 }
@@ -72,8 +106,11 @@ void FilteredWatches::wait_for_match(const ChangeFilter& filter, EpochNumber fir
     handle_timer();
   }
   if (first_epoch < first_epoch_) return on_resume(first_epoch);
-  const auto matches = std::bind_front(&ChangeFilter::matches_change, &filter);
   for (; first_epoch < get_next_epoch(); ++first_epoch) {
+    NamespaceClients clients(find_epoch(first_epoch)->delta);
+    const auto matches = [&](const ChangeName& change) {
+      return filter.matches_change(change) && !clients.is_hidden(change, filter);
+    };
     if (std::ranges::any_of(find_epoch(first_epoch)->changes, matches)) return on_resume(first_epoch);
   }
   const WatchIndex::WatchId id = next_id_++;

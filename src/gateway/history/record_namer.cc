@@ -43,6 +43,8 @@ std::string RecordNamer::format_name(std::string_view key) const {
   if (prefix == map::kOverridePrefix || prefix == map::kActingGroupPrefix) {
     return fmt::format("{} {}", format_pool_name(map::parse_key_number(head), true), map::parse_key_number(key));
   }
+  if (prefix == map::kNamespacePrefix)
+    return fmt::format("{} {}", format_pool_name(map::parse_key_number(head), true), tail);
   if (prefix == map::kBlocklistPrefix) {
     const size_t slash_index = tail.find('/');
     if (head != "instance") return std::string(tail);

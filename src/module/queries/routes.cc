@@ -95,8 +95,7 @@ Status run_query(const Request& request) {
   const auto caller = authenticate_request(records, request);
   RETURN_IF_ERROR(caller);
   std::optional<ScopedRecords> scoped_records;
-  if (auto scope = find_read_scope(*caller))
-    scoped_records.emplace(*std::move(scope));
+  if (auto scope = find_read_scope(*caller)) scoped_records.emplace(*std::move(scope));
   std::string_view target = request.body;
   const std::string_view path = take_until(target, '?');
   const Route* route = find_route(path);

@@ -37,6 +37,11 @@ def list_changes(page):
     return [(change["name"], change["item"] is not None) for epoch in page["items"] for change in epoch["changes"]]
 
 
+def wait_for_seal(member):
+    """Returns the epoch that has every acknowledged command."""
+    return member.get("/v1/flags?consistency=linearizable").json["epoch"]
+
+
 @pytest.fixture(scope="module")
 def member(open_cluster):
     """The secret of each token in SCOPES is its name."""
@@ -132,6 +137,27 @@ def test_watch_skips_other_tenants_and_gets_own_deletion(member, token):
     assert list_changes(json.load(watch.getresponse())) == [(name, False)]
 
 
+def test_watch_of_namespaces_gets_each_change_of_a_shared_one(member):
+    cluster, other_name = member.cluster, f"{HIDDEN}-in-both-pools"
+
+    def make_detachment(namespace, client):
+        return {"type": "namespace.detach", "pool": "blue", "namespace": namespace, "client": client}
+
+    for command, is_visible in [
+        (make_attachment("blue", "shared", "blue-1"), True),
+        (make_attachment("blue", "shared", other_name), True),
+        (make_detachment("shared", "blue-1"), False),
+    ]:
+        since = wait_for_seal(member) + 1
+        watch = start_request(member, f"/v1/epochs?since={since}&wait_ms=60000&kind=namespace", "by-prefix")
+        cluster.apply_command(make_attachment("blue", f"{HIDDEN}-watched", other_name))
+        cluster.apply_command(make_detachment(f"{HIDDEN}-watched", other_name))
+        cluster.apply_command(command)
+        assert list_changes(json.load(watch.getresponse())) == [("blue shared", is_visible)]
+        page = member.get(f"/v1/epochs?since={since}&kind=namespace&name=blue+shared", token="by-prefix").json
+        assert list_changes(page) == [("blue shared", is_visible)]
+
+
 def test_attributes_of_other_pools_are_hidden(member):
     scopes = ["cluster", "pool:blue", "pool:green"]
     commands = [{"type": "attribute.set", "scope": scope, "key": "key", "value": "1"} for scope in scopes]
@@ -218,10 +244,6 @@ def test_barrier_is_available_after_a_client_has_left_the_scope(member):
         epoch = member.send_command(command, token="by-pool").json["epoch"]
         assert member.get("/v1/clients/blue-leaving", token="by-pool").status == 404
         assert member.get(f"/v1/barrier?epoch={epoch}&client=blue-leaving", token="by-pool").status == 200
-
-
-def wait_for_seal(member):
-    assert member.get("/v1/flags?consistency=linearizable").status == 200
 
 
 def test_undo_restores_nothing_that_a_hidden_command_of_its_epoch_has_deleted(member, monkeypatch):
