@@ -3,7 +3,7 @@
 import json
 from typing import Any, NamedTuple
 
-from clustermap import Client, NotFoundError
+from clustermap import Client, NotFoundError, RefusedError
 from clustermapctl import epochs, output
 from clustermapctl.command_files import flatten_commands
 from clustermapctl.operation import UsageError
@@ -43,7 +43,6 @@ _IRREVERSIBLE_TYPES = {
     "token.revoke": "the history has no tokens; use `token create`",
 }
 _CONVERSION_FIELDS = ("placement_version", "pinned_pg_count")
-_TENANT_KINDS = ("client", "blocklist")
 _CONTAINER_KINDS = ("daemon", "pool", "rack")
 
 
@@ -141,18 +140,14 @@ def _read_retired_disks(client: Client, result: Any) -> dict[int, Any]:
     return {item["id"]: item["disks"][-1] for item in tombstones if item["version"] == result["log_index"]}
 
 
-def _read_own_changes(client: Client, result: Any, commands: list[Any]) -> list[Any]:
+def _read_own_changes(client: Client, result: Any) -> list[Any]:
     """An epoch has only the net effect of its commands, so no other of them may concern the same records."""
     epoch, log_index = result["epoch"], result["log_index"]
     changes = epochs.read_epochs(client, epoch, epoch)[0]["changes"]
     changes = [change for change in changes if change["kind"] in RECORD_KINDS]
     epochs.add_previous_items(client, changes, epoch - 1, epochs.DEFAULT_LOOKBACK)
     deletions = [change for change in changes if change["item"] is None and change.get("previous_item")]
-    # Only a command that names a client or a fence deletes it. A token with `scoped_reads` sees no other's commands.
-    targets = list_targets(commands)
-    deleted_names = {
-        name for name in map(format_changed_name, deletions) if name in targets or name.split()[0] not in _TENANT_KINDS
-    }
+    deleted_names = set(map(format_changed_name, deletions))
     if others := [other for other in epochs.list_epoch_results(client, epoch, 1) if other["log_index"] != log_index]:
         deleted_names = _select_own_deletions(client, result, others, deleted_names)
     if unknown_keys := [change["key"] for change in changes if "previous_item" not in change]:
@@ -229,16 +224,18 @@ def _check_fields_restorable(changes: list[Any]) -> None:
             raise UsageError(f"{format_changed_name(change)} cannot be restored: {reason}")
 
 
-def _check_earlier_clients_visible(commands: list[Any], changes: list[Any]) -> None:
-    """To a token with `scoped_reads`, a client that enters its scope appears as created."""
-    granted_names = {command["name"] for command in commands if command["type"] == "client.grant"}
-    for change in changes:
-        is_created = change["kind"] == "client" and change["previous_item"] is None
-        if is_created and change["item"]["name"] not in granted_names:
-            raise UsageError(f"the earlier value of {format_changed_name(change)} is outside the scope of this token")
+def _check_audit_trail_visible(client: Client, log_index: int) -> None:
+    """A token with `scoped_reads` would take the changes of other principals in the same epoch for its own."""
+    try:
+        client.read_json("/v1/commands", {"since": log_index, "limit": 1, "principal": "@controller"})
+    except RefusedError as error:
+        if error.code != "forbidden":
+            raise
+        raise UsageError("undo must read the commands of every principal; use a token without scoped_reads") from error
 
 
 def plan_undo(client: Client, log_index: int) -> UndoPlan:
+    _check_audit_trail_visible(client, log_index)
     if (result := epochs.find_result(client, log_index)) is None:
         message = f"the audit trail has no command with log index {log_index}"
         raise NotFoundError({"error": {"code": "not_found", "message": message, "retryable": False}})
@@ -249,12 +246,11 @@ def plan_undo(client: Client, log_index: int) -> UndoPlan:
     for command in commands:
         if reason := _IRREVERSIBLE_TYPES.get(command["type"]):
             raise UsageError(f"{command['type']} cannot be undone: {reason}")
-    changes = _read_own_changes(client, result, commands)
+    changes = _read_own_changes(client, result)
     changes = sorted((change for change in changes if not epochs.is_unchanged(change)), key=_get_order)
     retired_disks = _read_retired_disks(client, result)
     _check_daemons_restorable(commands, changes, retired_disks)
     _check_fields_restorable(changes)
-    _check_earlier_clients_visible(commands, changes)
     moved_hosts = {command["host"] for command in commands if command["type"] == "host.move"}
     if moved_hosts and any(command["type"].startswith("daemon.") for command in commands):
         raise UsageError(f"command {log_index} combines host.move with other changes of daemons")

@@ -7,8 +7,6 @@ import re
 import pytest
 
 from clustermap import Client
-from clustermapctl import epochs, undo_plan
-from clustermapctl.operation import UsageError
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.open_requests import start_request
@@ -143,19 +141,21 @@ def test_watch_of_namespaces_gets_each_change_of_a_shared_one(member):
     def make_detachment(namespace, client):
         return {"type": "namespace.detach", "pool": "blue", "namespace": namespace, "client": client}
 
+    cluster.apply_command(make_grant("blue-sharing"))
     for command, is_visible in [
-        (make_attachment("blue", "shared", "blue-1"), True),
+        (make_attachment("blue", "shared", "blue-sharing"), True),
         (make_attachment("blue", "shared", other_name), True),
-        (make_detachment("shared", "blue-1"), False),
+        (make_detachment("shared", "blue-sharing"), False),
     ]:
         since = wait_for_seal(member) + 1
         watch = start_request(member, f"/v1/epochs?since={since}&wait_ms=60000&kind=namespace", "by-prefix")
-        cluster.apply_command(make_attachment("blue", f"{HIDDEN}-watched", other_name))
-        cluster.apply_command(make_detachment(f"{HIDDEN}-watched", other_name))
+        cluster.apply_command(make_attachment("blue", "unshared", other_name))
+        cluster.apply_command(make_detachment("unshared", other_name))
         cluster.apply_command(command)
         assert list_changes(json.load(watch.getresponse())) == [("blue shared", is_visible)]
         page = member.get(f"/v1/epochs?since={since}&kind=namespace&name=blue+shared", token="by-prefix").json
         assert list_changes(page) == [("blue shared", is_visible)]
+    cluster.apply_command(make_detachment("shared", other_name))
 
 
 def test_attributes_of_other_pools_are_hidden(member):
@@ -246,39 +246,14 @@ def test_barrier_is_available_after_a_client_has_left_the_scope(member):
         assert member.get(f"/v1/barrier?epoch={epoch}&client=blue-leaving", token="by-pool").status == 200
 
 
-def test_undo_restores_nothing_that_a_hidden_command_of_its_epoch_has_deleted(member, monkeypatch):
-    fence = {"client": "blue-1", "instance_id": "lifted"}
-    member.cluster.apply_command(make_grant("blue-revoked", blue="rw"))
-    member.cluster.apply_command({"type": "blocklist.add"} | fence)
-    wait_for_seal(member)
-    grant = make_grant("blue-undone", blue="rw")
-    commands = [{"type": "client.revoke", "name": "blue-revoked"}, {"type": "blocklist.remove"} | fence, grant]
-    log_index = member.send_command({"type": "batch", "commands": commands}, token="by-prefix").json["log_index"]
-    with Client(member.cluster.client_config_file, token="by-prefix") as client:
-        # The token sees this if another principal has sent the first two commands in the same epoch.
-        result = epochs.find_result(client, log_index) | {"body": json.dumps(grant)}
-        monkeypatch.setattr(epochs, "find_result", lambda *_: result)
-        plan = undo_plan.plan_undo(client, log_index)
-    assert plan.commands == [{"type": "client.revoke", "name": "blue-undone", "if_version": log_index}]
-
-
-def test_undo_does_not_revoke_a_client_that_has_entered_the_scope(member):
-    member.cluster.apply_command(make_grant("blue-entering"))
-    wait_for_seal(member)
-    result = member.send_command(make_attachment("blue", "entered", "blue-entering"), token="by-pool").json
-    with Client(member.cluster.client_config_file, token="by-pool") as client:
-        with pytest.raises(UsageError, match="outside the scope"):
-            undo_plan.plan_undo(client, result["log_index"])
-    member.cluster.apply_command({"type": "client.revoke", "name": "blue-entering"})
-
-
 def test_tool_works_with_a_scoped_token(member):
     tool = Clustermapctl(member.cluster)
     assert "requires pools or" in tool.run_command("token create all --role reader --scoped-reads", 3).stderr
     tool.run_command("token create red --role orchestrator --client-prefix red- --scoped-reads --secret-file red")
     options = "--token-file red"
     tool.run_command(f"client grant red-1 --public-key {PUBLIC_KEYS[0]} --pool blue:rw {options}")
-    tool.run_command(f"client assign red-1 a --wait {options}")
+    log_index = tool.get_json(f"client assign red-1 a --wait {options}")["log_index"]
+    assert "scoped_reads" in tool.run_command(f"undo {log_index} --yes {options}", 2).stderr
     assert [item["name"] for item in tool.get_json(f"client list {options}")["items"]] == ["red-1"]
     assert "red-1" in tool.run_command(f"epoch show {member.get_status()['epoch']} {options}").stdout
     assert "scoped_reads" in tool.run_command(f"health {options}", 3).stderr
