@@ -1,9 +1,12 @@
 """Scripted daemons whose reported usage follows the placement."""
 
+import contextlib
+import json
 import threading
 from typing import Any
 
 from harness.cluster import Cluster
+from harness.open_requests import open_connection
 from harness.reporting_fleet import ALL_FEATURES
 from harness.subscribers import create_daemon, expect_event, send_hello
 from harness.waiting import wait_until
@@ -54,8 +57,15 @@ class ModeledDisks:
         return self.member.get("/v1/daemons?consistency=linearizable").json["items"]
 
     def list_placements(self) -> list[list[int]]:
-        pg_count = self.member.get("/v1/pools/a?consistency=linearizable").json["item"]["pg_count"]
-        return [self.member.get(f"/v1/placement?pool=a&pg={pg}").json["daemons"] for pg in range(pg_count)]
+        """The reports pause meanwhile, and expire after 15 s, so this avoids a TLS handshake for each PG."""
+        with contextlib.closing(open_connection(self.member)) as connection:
+
+            def read_json(target: str) -> Any:
+                connection.request("GET", target, headers={"Authorization": f"Bearer {self.cluster.admin_token}"})
+                return json.load(connection.getresponse())
+
+            pg_count = read_json("/v1/pools/a?consistency=linearizable")["item"]["pg_count"]
+            return [read_json(f"/v1/placement?pool=a&pg={pg}")["daemons"] for pg in range(pg_count)]
 
     def get_pg_bytes(self, pg: int) -> int:
         return self.copy_bytes * self.PG_COUNT // len(self._holder_ids)
@@ -87,16 +97,18 @@ class ModeledDisks:
             used_bytes = sum(size for size, ids in zip(sizes, self._holder_ids) if daemon_id in ids)
             report = {"epoch": epoch, "pgs": pgs, "used_bytes": used_bytes, "capacity_bytes": self.CAPACITY_BYTES}
             notice = {"shutdown": True} if daemon_id in stopped_ids else {"status_report": report}
-            connection.send_request(notice=notice)
+            with contextlib.suppress(OSError):  # A removal disconnects its daemon.
+                connection.send_request(notice=notice)
 
     def _repeat_reports(self) -> None:
         epoch, placements = 0, self._holder_ids
         while not self._is_closing.wait(0.2):
-            if (current_epoch := self.member.get_status()["epoch"]) != epoch and (self.is_recovering or epoch == 0):
-                try:
+            try:
+                current_epoch = self.member.get_status()["epoch"]
+                if current_epoch != epoch and (self.is_recovering or epoch == 0):
                     epoch, placements = current_epoch, self.list_placements()
-                except KeyError:  # The read has failed during a change of leader.
-                    continue
-                if self.is_recovering:
-                    self._holder_ids = placements
+                    if self.is_recovering:
+                        self._holder_ids = placements
+            except (KeyError, OSError):  # A read has timed out, or has failed during a change of leader.
+                continue
             self._send_reports(current_epoch, placements)

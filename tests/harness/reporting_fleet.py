@@ -115,4 +115,5 @@ class ReportingFleet:
 
     def _repeat_notices(self) -> None:
         while not self._is_stopping.wait(0.5):
-            self._send_notices()
+            with contextlib.suppress(TimeoutError):  # The read of the epoch; the next round repeats it.
+                self._send_notices()

@@ -16,11 +16,11 @@ HOT_OBJECT_COUNT = 10
 
 
 @pytest.fixture(scope="module")
-def shared_store(open_cluster):
+def shared_store(open_cluster, request):
+    """Its optional parameter has further fields of pool.create."""
     with open_cluster(member_count=3, settings=SETTINGS) as cluster, Store(cluster) as store:
         # Each PG has too many objects to move without a backfill.
-        # Upgraded clusters keep placement version 1. The other tests of the store have the latest.
-        yield store.start(pg_count=8, object_count=240, placement_version=1)
+        yield store.start(pg_count=8, object_count=240, **getattr(request, "param", {}))
 
 
 @pytest.fixture
@@ -158,3 +158,10 @@ def test_peers_replace_a_daemon_that_gets_no_epochs(store):
         assert list_unconfirmed_daemons() == [primary.id]
         assert store.get_json(f"/v1/daemons/{primary.id}")["item"]["down_reason"] == "reports"
         update_hot_objects(store)
+
+
+@pytest.mark.parametrize("shared_store", [{"placement_version": 1}], ids=["v1"], indirect=True)
+def test_pgs_of_an_upgraded_pool_move_and_split(store):
+    """Only these faults depend on the placement version."""
+    test_daemons_are_marked_out_and_in(store)
+    test_pool_splits_while_a_primary_is_dead(store)

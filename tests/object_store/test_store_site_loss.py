@@ -3,17 +3,14 @@
 import contextlib
 import itertools
 import json
-import re
-import subprocess
-import textwrap
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BINARY_DIRECTORY, wait_until
-from harness.cluster import REPOSITORY_DIRECTORY
+from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.runbooks import run_runbook
 from harness.witnesses import wait_for_witnesses
 from object_store.fencing_support import cut_off_from_map
 from object_store.store import SETTINGS, Store
@@ -137,16 +134,6 @@ def test_two_sites_that_lose_each_other_and_reach_the_third(store):
     check_site_return(store, lost_site)
 
 
-def run_runbook(store, blocks):
-    """Runs `blocks` of those after the runbook's assignments, and returns their output."""
-    text = (REPOSITORY_DIRECTORY / "docs/runbooks/site-loss.md").read_text()
-    assignments, *commands = map(textwrap.dedent, re.findall(r"```sh\n(.*?) *```", text, re.DOTALL))
-    environment = Clustermapctl(store.cluster).environment
-    environment["PATH"] = f"{BINARY_DIRECTORY.resolve()}:{environment['PATH']}"
-    script = "\n".join([assignments, *commands[blocks]])
-    return subprocess.check_output(["bash", "-euc", script], cwd=store.cluster.directory, env=environment, text=True)
-
-
 def test_runbook_evacuates_a_site_that_lost_power_and_brings_it_back(store):
     lost_ids = DAEMON_IDS_BY_SITE["east"]
     write_every_object(store, "east")
@@ -158,13 +145,18 @@ def test_runbook_evacuates_a_site_that_lost_power_and_brings_it_back(store):
     assignment = {"type": "client.assign", "name": "vm", "instance_ids": instance_ids, "host": "host2"}
     (store.cluster.directory / "evacuation.json").write_text(json.dumps(assignment) + "\n")
 
-    run_runbook(store, slice(0, -1))
+    ctl = Clustermapctl(store.cluster)
+
+    def is_host_listed_as_down():
+        return "host0" in run_runbook(ctl, "site-loss", slice(-1, None)).stdout
+
+    run_runbook(ctl, "site-loss", slice(0, -1))
     assert ACKNOWLEDGED not in send_fenced_writes(store, "east")
     write_every_object(store, "successor")
-    assert "host0" in run_runbook(store, slice(-1, None))
+    assert is_host_listed_as_down()
 
     store.start_daemons()
-    assert "host0" not in run_runbook(store, slice(-1, None))
+    wait_until(lambda: not is_host_listed_as_down(), "a list without host0")
     # The site's fence alone denies the old instance again.
     assign_instances(store, ["east"], "west")
     check_site_return(store, "east")

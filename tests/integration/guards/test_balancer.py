@@ -9,7 +9,7 @@ from clustermapctl.steps import split_step
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.modeled_disks import ModeledDisks
-from integration.guards.test_routine_work import run_runbook
+from harness.runbooks import run_runbook
 
 LEADER_STEP_PERCENT = 10
 PIN_COUNT = 16

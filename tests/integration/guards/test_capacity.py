@@ -11,9 +11,9 @@ from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.modeled_disks import ModeledDisks
 from harness.restores import restore_cluster, save_backup
+from harness.runbooks import run_runbook
 from harness.subscribers import create_daemon, grant_client
 from harness.upgrades import transfer_leadership
-from integration.guards.test_routine_work import run_runbook
 
 MARK_OUT = {"type": "daemon.mark_out", "id": 0}
 
@@ -93,8 +93,14 @@ def test_moves_in_flight_and_concurrent_moves_count(create_disks):
         assert_refusal(response)
     copy_count = sum(0 in ids for ids in disks.list_placements())
     assert copy_count == int(0.9 * disks.CAPACITY_BYTES / disks.copy_bytes)
-    usage = disks.member.get("/v1/usage").json["daemons"][0]
-    assert usage["used_bytes"] < usage["projected_bytes"] == copy_count * disks.copy_bytes
+
+    def find_projected_usage():
+        """The analysis follows the map with a delay."""
+        usage = disks.member.get("/v1/usage").json["daemons"][0]
+        return usage if usage["projected_bytes"] == copy_count * disks.copy_bytes else None
+
+    usage = wait_until(find_projected_usage, f"a projection of {copy_count} copies")
+    assert usage["used_bytes"] < usage["projected_bytes"]
 
     assert_refusal(disks.member.send_command(list_moves(disks, 1, 0)[0]))
     disks.cluster.apply_command({"type": "capacity_threshold.set", "move_limit_percent": 95})
@@ -135,7 +141,11 @@ def test_new_leader_refuses_before_it_has_reports(create_disks):
     disks.is_recovering = False
     disks.copy_bytes += 1
     pool_bytes = disks.PG_COUNT * disks.copy_bytes
-    wait_until(lambda: disks.member.get("/v1/usage").json["pools"][0]["used_bytes"] == pool_bytes, "the next reports")
+
+    def list_pool_bytes():
+        return [pool["used_bytes"] for pool in disks.member.get("/v1/usage").json.get("pools", [])]
+
+    wait_until(lambda: list_pool_bytes() == [pool_bytes], "the next reports")
     leader = disks.cluster.wait_for_leader()
     transfer_leadership(next(member for member in disks.cluster.members if member is not leader))
     assert_refusal(disks.cluster.resolve_command(MARK_OUT))

@@ -1,14 +1,13 @@
 """Selection, draining, filling, balancing and maintenance with clustermapctl, by the commands of their runbooks."""
 
 import collections
-import os
 import re
-import subprocess
 
 import pytest
 
-from harness import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
+from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.runbooks import run_runbook
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 
 DAEMON_COUNT = 24
@@ -24,20 +23,6 @@ def ctl(create_cluster):
     tool.run_command(f"daemon mark-in 0-{DAEMON_COUNT - 1}")
     tool.run_command(f"pool create volumes --pg-count {PG_COUNT} --size 3 --failure-domain rack")
     return tool
-
-
-def run_runbook(ctl, name, blocks=slice(None), exit_code=0, **variables):
-    text = (REPOSITORY_DIRECTORY / f"docs/runbooks/{name}.md").read_text()
-    assignments, *commands = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)
-    script = "\n".join([assignments, *(f"{name}={value}" for name, value in variables.items()), *commands[blocks]])
-    environment = os.environ | {
-        "PATH": f"{BINARY_DIRECTORY.resolve()}:{os.environ['PATH']}",
-        "CLUSTERMAP_CONFIG": str(ctl.cluster.client_config_file),
-    }
-    directory = ctl.cluster.client_config_file.parent
-    result = subprocess.run(["bash", "-euc", script], cwd=directory, env=environment, capture_output=True, text=True)
-    assert result.returncode == exit_code, result.stderr
-    return result
 
 
 def count_pgs(ctl):

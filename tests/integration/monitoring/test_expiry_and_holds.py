@@ -9,6 +9,7 @@ import time
 from harness import wait_until
 from harness.clocks import DAY_S, SteppedClock
 from harness.clustermapctl import Clustermapctl
+from harness.metrics import read_samples
 from harness.subscribers import create_daemon, expect_event, send_hello
 from harness.tokens import hash_token
 
@@ -16,11 +17,6 @@ from harness.tokens import hash_token
 def find_warnings(member, code_prefix):
     warnings = member.get("/v1/health").json["warnings"]
     return {item["code"]: item["message"] for item in warnings if item["code"].startswith(code_prefix)}
-
-
-def read_samples(member):
-    lines = member.get("/v1/metrics").body.decode().splitlines()
-    return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))}
 
 
 def test_token_has_a_warning_for_a_fifth_of_its_lifetime_before_and_after_its_expiry(create_cluster, tmp_path):
@@ -64,7 +60,8 @@ def test_expiry_metrics_need_no_quorum(create_cluster):
         text = subprocess.check_output(["openssl", "x509", "-noout", "-enddate", "-in", file], text=True)
         expected_time_s = ssl.cert_time_to_seconds(text.strip().removeprefix("notAfter="))
         assert samples[f"clustermap_certificate_expiry_timestamp_seconds{{{labels}}}"] == expected_time_s
-    assert member.get("/v1/pgs").json["error"]["code"] == "no_quorum"
+    # A query of the leader can fail before the member has noticed the loss of its quorum.
+    wait_until(lambda: member.get("/v1/pgs").json["error"]["code"] == "no_quorum", "the error no_quorum")
 
 
 def test_crash_loop_that_no_peer_reports_is_named(create_cluster):

@@ -12,6 +12,7 @@ from clustermap import Client
 from harness import wait_until
 from harness.cluster import REPOSITORY_DIRECTORY
 from harness.clustermapctl import Clustermapctl
+from harness.metrics import read_samples
 from harness.reporting_fleet import ReportingFleet
 from harness.tokens import create_token, hash_token
 
@@ -45,6 +46,11 @@ def fleet(open_cluster):
         yield fleet
 
 
+def get_response(member, target):
+    """Repeats a request that fails during a change of the leader."""
+    return wait_until(lambda: (response := member.get(target)).status < 500 and response, f"an answer to {target}")
+
+
 def list_pgs(member, query=""):
     return member.get(f"/v1/pgs?{query}").json.get("items", [])
 
@@ -60,11 +66,6 @@ def wait_for_pgs(member, query, expected_pgs):
     """`expected_pgs` are those of pool `b`."""
     expected_names = [("b", pg) for pg in expected_pgs]
     wait_until(lambda: [(item["pool"], item["pg"]) for item in list_pgs(member, query)] == expected_names, query)
-
-
-def read_samples(member, path="/v1/metrics", **options):
-    lines = member.get(path, **options).body.decode().splitlines()
-    return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))}
 
 
 def test_each_pg_names_what_blocks_it(fleet):
@@ -106,7 +107,7 @@ def test_filters_select_pgs(fleet, query, expected_pgs):
 def test_pages_cover_every_pg_once(fleet):
     names, cursor = [], ""
     for expected_count in (4, 4, 1):
-        page = wait_until(lambda: fleet.leader.get(f"/v1/pgs?limit=4{cursor}").json, "a page")
+        page = get_response(fleet.leader, f"/v1/pgs?limit=4{cursor}").json
         assert len(page["items"]) == expected_count
         names += [(item["pool"], item["pg"]) for item in page["items"]]
         cursor = f"&cursor={page['next_cursor']}"
@@ -128,7 +129,7 @@ def test_pages_cover_every_pg_once(fleet):
     ],
 )
 def test_bad_parameter_is_named(fleet, query, status, text):
-    response = fleet.leader.get(f"/v1/pgs?{query}")
+    response = get_response(fleet.leader, f"/v1/pgs?{query}")
     assert response.status == status and text in response.json["error"]["message"]
 
 
@@ -136,7 +137,7 @@ def test_linearizable_list_shows_the_latest_placement(fleet):
     for daemon_ids in ([6, 7, 5], PLACEMENTS[5]):
         override = {"type": "override.set", "pool": "b", "pg": 5, "daemons": daemon_ids, "force": True}
         epoch = fleet.cluster.apply_command(override)["epoch"]
-        page = fleet.followers[1].get("/v1/pgs?pool=b&pg=5&consistency=linearizable").json
+        page = get_response(fleet.followers[1], "/v1/pgs?pool=b&pg=5&consistency=linearizable").json
         assert page["placement_epoch"] >= epoch and page["items"][0]["daemons"] == daemon_ids
 
 

@@ -195,9 +195,9 @@ def test_undo_reverts_each_change_of_a_binding(cluster):
     )
     ctl.get_json(f"client assign undone a b --instance-key a={first_key}")
     for arguments in (f"a b --instance-key b={second_key}", "a b --instance-key a=", "b"):
-        epoch = ctl.get_json(f"client assign undone {arguments}")["epoch"]
+        log_index = ctl.get_json(f"client assign undone {arguments}")["log_index"]
         assert ctl.get_json("client show undone")["item"].get("instance_keys") != {"a": first_key}
-        ctl.get_json(f"undo {epoch} --yes")
+        ctl.get_json(f"undo {log_index} --yes")
         assert ctl.get_json("client show undone")["item"]["instance_keys"] == {"a": first_key}
 
 
@@ -220,6 +220,7 @@ def test_library_of_the_previous_release_works_until_an_instance_is_bound(create
         old_daemon.process.kill()
         cluster.apply_command({"type": "daemon.mark_down", "id": 0, "force": True})
         cluster.apply_command(command)
+        host.attach_client("later")  # The agent then holds the requirement.
         restarted = host.start_reader(daemon_id=0, program=old_program)
         wait_until(lambda: "instance_keys" in str(restarted.call_method("get_status")), "the refusal")
         assert restarted.get_epoch() == 0

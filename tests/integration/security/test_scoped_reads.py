@@ -252,9 +252,9 @@ def test_tool_works_with_a_scoped_token(member):
     tool.run_command("token create red --role orchestrator --client-prefix red- --scoped-reads --secret-file red")
     options = "--token-file red"
     tool.run_command(f"client grant red-1 --public-key {PUBLIC_KEYS[0]} --pool blue:rw {options}")
-    log_index = tool.get_json(f"client assign red-1 a --wait {options}")["log_index"]
-    assert "scoped_reads" in tool.run_command(f"undo {log_index} --yes {options}", 2).stderr
+    result = tool.get_json(f"client assign red-1 a --wait {options}")
+    assert "scoped_reads" in tool.run_command(f"undo {result['log_index']} --yes {options}", 2).stderr
     assert [item["name"] for item in tool.get_json(f"client list {options}")["items"]] == ["red-1"]
-    assert "red-1" in tool.run_command(f"epoch show {member.get_status()['epoch']} {options}").stdout
+    assert "red-1" in tool.run_command(f"epoch show {result['epoch']} {options}").stdout
     assert "scoped_reads" in tool.run_command(f"health {options}", 3).stderr
     tool.run_command(f"status {options}")

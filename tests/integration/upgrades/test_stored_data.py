@@ -88,7 +88,7 @@ def check_recorded_state(member, expected, source, is_restored=False):
     check_records(list_all_records(member, expected_records), expected_records, is_restored)
     assert member.get("/v1/budget").json["max_records"] == 123_456
     [answer] = [item for item in list_items(member, "/v1/commands") if item["request_id"] == "rejected"]
-    assert expected["rejected_answer"].items() <= (answer | {"final": True}).items()
+    assert expected["rejected_answer"].items() <= ({"final": True} | answer).items()
     if not is_restored:
         assert member.cluster.resolve_command(expected["rejected_command"], "rejected").json["error"] == answer["error"]
 
