@@ -108,9 +108,11 @@ class Daemon:
         self.store.operations.append(Operation(True, name, fields["value"], start_time, end_time))
         return response
 
-    def read_object(self, name):
+    def read_object(self, name, connection=None):
+        """With a `connection` whose hello has succeeded, raises OSError after a timeout."""
         start_time = time.monotonic()
-        response = self.send_request(type="get", name=name)
+        send_request = connection.send_request if connection else self.send_request
+        response = send_request(type="get", name=name, epoch=0, pool_id=self.store.pool_id)
         if "result" in response:
             assert "denied" not in response["result"]
             value = response["result"].get("value")
@@ -279,8 +281,12 @@ class Store(contextlib.ExitStack):
                 random.choice([client.read_object, client.write_object])(random.choice(names))
 
         def run_outdated_reader(daemon):
+            """A handshake for each read would take the GIL from the proxies, so that the daemons' calls time out."""
             while not stop_event.wait(0.05):
-                daemon.read_object(random.choice(names))
+                with contextlib.suppress(OSError), Connection(daemon.port, timeout_s=2) as connection:
+                    is_open = "result" in connection.send_hello(daemon.make_proof(connection))
+                    while is_open and not stop_event.wait(0.05):
+                        is_open = daemon.read_object(random.choice(names), connection) != {}
 
         clients = [Client(self) for _ in range(client_count)]
         with ThreadPoolExecutor(client_count + len(self.daemons)) as executor:
