@@ -79,10 +79,6 @@ class DataNetwork:
         with contextlib.suppress(OSError, asyncio.IncompleteReadError), contextlib.ExitStack() as stack:
             # The transport closes its duplicate.
             stack.enter_context(caller_socket).setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            with open_tls_context() as (context, get_channel_binding):
-                daemon = await asyncio.open_connection("127.0.0.1", daemon_port, limit=MAX_LINE_BYTES, ssl=context)
-                stack.callback(daemon[1].transport.abort)
-                daemon_binding = get_channel_binding()
             with open_tls_context(self._certificate_file) as (context, get_channel_binding):
                 reader = asyncio.StreamReader(MAX_LINE_BYTES)
                 transport, _ = await self._loop.connect_accepted_socket(
@@ -91,6 +87,11 @@ class DataNetwork:
                 stack.callback(transport.abort)
                 caller_binding = get_channel_binding()
             hello = json.loads(await reader.readuntil())
+            # A caller that has given up by now costs no second handshake, so a backlog drains.
+            with open_tls_context() as (context, get_channel_binding):
+                daemon = await asyncio.open_connection("127.0.0.1", daemon_port, limit=MAX_LINE_BYTES, ssl=context)
+                stack.callback(daemon[1].transport.abort)
+                daemon_binding = get_channel_binding()
             await asyncio.sleep(self.hello_delay_s)
             hello["proof"] = list(self._sign_proof(bytes(hello["proof"]), daemon_binding))
             response = await _call_daemon(*daemon, json.dumps(hello).encode() + b"\n")
