@@ -36,6 +36,13 @@ A new leader has no reports for up to 5 s, which would stall those 30% after eac
 A change that relieves a full daemon must pass even if it takes another above the limit. The sum of the bytes above the
 limit does not fall when all daemons are above it and are evened out, so the rule uses the sum of squares.
 
+A model testing the guard reached 98% on a daemon, because a reservation also freed space and its command then failed. A second
+projection without the reservations would double each judgement, and still miss one failed change among several. So each judgement now records
+the bytes that it frees on each daemon, and they count as used until its reservations end. A group counts every copy that leaves a daemon, and
+is split if it then does not fit. That costs one more update of the placements in each judgement.
+
+The same model found that a new leader forgot the daemons that were down. It now keeps them from its predecessor's summary.
+
 ## Speed
 
 `python3 -m controller capacity-reference` and `capacity-region`, with three members, a new TLS connection for each

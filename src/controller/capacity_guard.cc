@@ -4,6 +4,7 @@
 
 #include "base/evidence.h"
 #include "controller/join_names.h"
+#include "map/keys.h"
 #include "map/placement_inputs.h"
 #include "protocol/epoch_codec.h"
 
@@ -50,13 +51,27 @@ void CapacityGuard::add_epoch(const std::optional<std::vector<std::string_view>>
 }
 
 void CapacityGuard::advance_time(std::shared_ptr<const UsageModel> model, ServiceTime now) {
-  model_ = std::move(model);
+  if (std::exchange(analyzed_model_, model) != model) model_ = add_inherited_daemons(std::move(model));
   now_ = now;
-  if (model_ != nullptr && model_->is_complete) summary_.reset();
   prepare_projection();
   for (; !gateway_requests_.empty() && gateway_requests_.front().deadline <= now; gateway_requests_.pop_front())
     open_query_ids_.erase(gateway_requests_.front().query.query_id());
   start_judgement();
+}
+
+// A disk keeps its size and its data while its daemon is down. A replacement resets `fullness`.
+std::shared_ptr<const UsageModel> CapacityGuard::add_inherited_daemons(std::shared_ptr<const UsageModel> model) {
+  if (model == nullptr || !model->is_complete) return model;
+  if (const auto summary = std::exchange(summary_, nullptr)) inherited_daemons_ = summary->daemons;
+  absl::erase_if(inherited_daemons_, [&](const auto& entry) {
+    if (model->daemons.contains(entry.first)) return true;
+    const auto* daemon = map::find_decoded<fb::Daemon>(state_.records, map::make_daemon_key(entry.first));
+    return daemon == nullptr || daemon->fullness() == fb::Fullness::Unreported;
+  });
+  if (inherited_daemons_.empty()) return model;
+  auto extended_model = std::make_shared<UsageModel>(*model);
+  extended_model->daemons.insert(inherited_daemons_.begin(), inherited_daemons_.end());
+  return extended_model;
 }
 
 // Placing all PGs of a cell takes 0.7 s, for which the first request of a leadership would otherwise wait.
@@ -72,6 +87,7 @@ void CapacityGuard::clear_requests(ServiceTime now) {
   if (model_ == nullptr && open_query_ids_.empty() && commands_.empty()) return;
   if (const auto model = std::exchange(model_, nullptr); model != nullptr && model->is_complete)
     set_summary(encode_summary(*model), now);
+  analyzed_model_.reset();
   gateway_requests_.clear();
   command_requests_.clear();
   open_query_ids_.clear();
@@ -197,13 +213,17 @@ std::vector<pb::ReplicaStatus::Warning> CapacityGuard::list_warnings() const {
 }
 
 // Returns the first request that can be judged and, unless that is separate, all others that are not. No two of them
-// write the same key, because a judgement sees only the last value.
+// write the same key, because a judgement sees only the last value. A change of a pool or a forced write is separate,
+// because only a judgement of its own shows what it frees.
 std::vector<CapacityGuard::Request> CapacityGuard::take_requests(Queue& queue, const UsageModel& model) const {
   std::vector<Request> requests;
   Queue remaining;
   std::set<std::string> keys;
   const auto is_key_taken = [&keys](const pb::Write& write) { return keys.contains(write.key()); };
   for (Request& request : queue) {
+    const auto is_pool = [](const pb::Write& write) { return write.key().starts_with(map::kPoolPrefix); };
+    request.is_separate |=
+        !request.query.forced_writes().empty() || std::ranges::any_of(request.query.writes(), is_pool);
     const bool is_ready = request.query.min_epoch() <= state_.epoch && !(request.needs_reports && model.is_summary);
     if (is_ready && (requests.empty() || !(requests.front().is_separate || request.is_separate)) &&
         std::ranges::none_of(request.query.writes(), is_key_taken)) {
@@ -239,18 +259,25 @@ void CapacityGuard::start_judgement() {
     for (const pb::Write& write : request.query.writes()) keys.insert(write.key());
   }
   std::erase_if(reservations_, [this](const auto& entry) { return entry.second.deadline <= now_; });
+  CapacityProjection::Change change{.before = state_.records, .after = {}, .is_group = requests.size() > 1};
   for (const auto& [key, reservation] : reservations_) {
-    if (!keys.contains(key)) *base_writes.Add() = reservation.write;
+    if (keys.contains(key)) continue;
+    *base_writes.Add() = reservation.write;
+    if (reservation.freed_bytes != nullptr &&
+        std::ranges::count(change.reserved_freed_bytes, reservation.freed_bytes) == 0)
+      change.reserved_freed_bytes.push_back(reservation.freed_bytes);
   }
-  for (const Request& request : requests) base_writes.MergeFrom(request.query.forced_writes());
+  Writes forced_writes = requests.front().query.forced_writes();
   is_judging_ = true;
   background_.run_task(
-      [this, model, before = state_.records, base_writes = std::move(base_writes),
-       writes = std::move(writes)]() mutable {
-        apply_writes(before, base_writes);
-        RecordSet after = before;
-        apply_writes(after, writes);
-        return projection_.judge_change(model, before, after);
+      [this, model, change = std::move(change), base_writes = std::move(base_writes),
+       forced_writes = std::move(forced_writes), writes = std::move(writes)]() mutable {
+        apply_writes(change.before, base_writes);
+        if (!forced_writes.empty()) change.before_forced_writes = change.before;
+        apply_writes(change.before, forced_writes);
+        change.after = change.before;
+        apply_writes(change.after, writes);
+        return projection_.judge_change(model, change);
       },
       [this, queue, requests = std::move(requests), term = term_,
        start_time = now_](const CapacityProjection::Verdict& verdict) mutable {
@@ -269,19 +296,20 @@ void CapacityGuard::finish_judgement(Queue& queue, std::vector<Request> requests
     queue.insert(queue.begin(), std::move_iterator(requests.begin()), std::move_iterator(requests.end()));
   } else {
     for (const Request& request : requests) {
-      if (verdict.risk.empty() && !request.query.is_preview()) reserve_writes(request.query);
+      if (verdict.risk.empty() && !request.query.is_preview()) reserve_writes(request.query, verdict);
       request.on_verdict(verdict.risk);
     }
   }
   start_judgement();
 }
 
-void CapacityGuard::reserve_writes(const pb::ControllerQuery& query) {
+void CapacityGuard::reserve_writes(const pb::ControllerQuery& query, const CapacityProjection::Verdict& verdict) {
   for (const auto* writes : {&query.forced_writes(), &query.writes()}) {
     for (const pb::Write& write : *writes) {
       const std::optional<std::string_view> value = state_.records.find_record(write.key());
       if (!map::may_move_data(write.key(), value, get_value(write))) continue;
-      reservations_[write.key()] = {write, std::optional<std::string>(value), now_ + abi::kEvidenceLifetime};
+      reservations_[write.key()] = {write, std::optional<std::string>(value), now_ + abi::kEvidenceLifetime,
+                                    verdict.freed_bytes};
     }
   }
 }

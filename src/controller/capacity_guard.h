@@ -14,7 +14,8 @@ namespace clustermap::controller {
 // leader's is used. It has a thread of its own, so that it delays no failure report, barrier or check of a mark-down.
 //
 // A permitted change is reserved: until it is in the map, or its evidence has expired, every other change is judged on
-// top of it. So concurrent changes cannot together fill a daemon, and none has to be repeated because of another.
+// top of it, but cannot use the space that it frees, because it may still fail. So concurrent changes cannot together
+// fill a daemon, and none has to be repeated because of another.
 class CapacityGuard {
  public:
   enum class CommandKind : uint8_t { kMarkOut, kPoolStep };
@@ -62,6 +63,7 @@ class CapacityGuard {
     pb::Write write;
     std::optional<std::string> replaced_value;
     ServiceTime deadline;
+    std::shared_ptr<const CapacityProjection::PlacedBytes> freed_bytes;  // By its whole judgement. May be null.
   };
   struct CommandState {
     std::string subject;
@@ -76,14 +78,18 @@ class CapacityGuard {
 
   std::shared_ptr<const UsageModel> select_model() const;
   std::vector<Request> take_requests(Queue& queue, const UsageModel& model) const;
+  std::shared_ptr<const UsageModel> add_inherited_daemons(std::shared_ptr<const UsageModel> model);
   void prepare_projection();
   void start_judgement();
   void finish_judgement(Queue& queue, std::vector<Request> requests, const CapacityProjection::Verdict& verdict);
-  void reserve_writes(const pb::ControllerQuery& query);
+  void reserve_writes(const pb::ControllerQuery& query, const CapacityProjection::Verdict& verdict);
   bool is_command_due(const CommandState& state) const;
 
   const EpochState& state_;
-  std::shared_ptr<const UsageModel> model_;
+  std::shared_ptr<const UsageModel> analyzed_model_;
+  std::shared_ptr<const UsageModel> model_;  // That with `inherited_daemons_`.
+  // The daemons of the previous leader's summary that have not reported to this one.
+  absl::flat_hash_map<DaemonId, UsageModel::Daemon> inherited_daemons_;
   std::shared_ptr<const UsageModel> summary_;
   ServiceTime summary_time_{};  // When a follower received one, or the leader sent one.
   ServiceTime now_{};

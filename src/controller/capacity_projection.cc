@@ -12,6 +12,8 @@
 namespace clustermap::controller {
 namespace {
 
+using PlacedBytes = CapacityProjection::PlacedBytes;
+
 // A summary is some seconds old, and lacks the sizes of single PGs.
 constexpr double kSummaryMarginPercent = 10;
 
@@ -19,7 +21,7 @@ double compute_percent(const UsageModel::Daemon& daemon, uint64_t placed_bytes) 
   return 100 * static_cast<double>(daemon.other_bytes + placed_bytes) / static_cast<double>(daemon.capacity_bytes);
 }
 
-uint64_t find_bytes(const absl::flat_hash_map<DaemonId, uint64_t>& placed_bytes, DaemonId id) {
+uint64_t find_bytes(const PlacedBytes& placed_bytes, DaemonId id) {
   const auto entry = placed_bytes.find(id);
   return entry == placed_bytes.end() ? 0 : entry->second;
 }
@@ -34,6 +36,48 @@ bool covers_reporting_daemons(const UsageModel& model, const RecordSet& records)
   return is_covered;
 }
 
+void add_bytes(PlacedBytes& sums, const PlacedBytes& addends) {
+  for (const auto& [id, byte_count] : addends) sums[id] += byte_count;
+}
+
+// Returns only the positive differences.
+PlacedBytes subtract_bytes(const PlacedBytes& left, const PlacedBytes& right) {
+  PlacedBytes differences;
+  for (const auto& [id, byte_count] : left) {
+    if (const uint64_t other_count = find_bytes(right, id); byte_count > other_count)
+      differences[id] = byte_count - other_count;
+  }
+  return differences;
+}
+
+CapacityProjection::Verdict compare_usage(const UsageModel& model, const fb::CapacityThresholdsT& thresholds,
+                                          const PlacedBytes& bytes_before, const PlacedBytes& bytes_after) {
+  const double limit_percent = thresholds.move_limit_percent - (model.is_summary ? kSummaryMarginPercent : 0);
+  const auto compute_excess = [=](double percent) { return std::pow(std::max(percent - limit_percent, 0.0), 2); };
+  std::pair<double, DaemonId> fullest{};  // Of those that gain data and exceed the limit.
+  size_t exceeding_count = 0;
+  double excess_growth = 0;
+  for (const auto& [id, daemon] : model.daemons) {
+    const double percent_before = compute_percent(daemon, find_bytes(bytes_before, id));
+    const double percent_after = compute_percent(daemon, find_bytes(bytes_after, id));
+    const bool gains_data = percent_after > percent_before;
+    // Taking data from a failed daemon relieves nothing.
+    if (gains_data || daemon.is_reported) {
+      excess_growth +=
+          (compute_excess(percent_after) - compute_excess(percent_before)) * static_cast<double>(daemon.capacity_bytes);
+    }
+    if (!gains_data || percent_after <= limit_percent) continue;
+    ++exceeding_count;
+    fullest = std::max(fullest, {percent_after, id});
+  }
+  if (exceeding_count == 0) return {};
+  if (model.is_summary) return {.needs_reports = true};
+  if (excess_growth < 0 && fullest.first < thresholds.full_percent) return {};
+  const std::string others = exceeding_count == 1 ? "" : fmt::format(", and so would {} more", exceeding_count - 1);
+  return {fmt::format("daemon {} would be {:.0f}% full and exceed move_limit_percent {}{}", fullest.second,
+                      std::max(std::round(fullest.first), limit_percent + 1), thresholds.move_limit_percent, others)};
+}
+
 }  // namespace
 
 // `ids` has as many elements as `summed.daemon_ids`.
@@ -43,7 +87,10 @@ void CapacityProjection::replace_copies(SummedPool& summed, std::span<const Daem
     if (summed.daemon_ids[index] == ids[index]) continue;
     const uint64_t copy_bytes = summed.copy_bytes[index / size];
     const DaemonId previous_id = std::exchange(summed.daemon_ids[index], ids[index]);
-    if (previous_id != map::kNoDaemon) placed_bytes_[previous_id] -= copy_bytes;
+    if (previous_id != map::kNoDaemon) {
+      placed_bytes_[previous_id] -= copy_bytes;
+      removed_bytes_[previous_id] += copy_bytes;
+    }
     if (ids[index] != map::kNoDaemon) placed_bytes_[ids[index]] += copy_bytes;
   }
 }
@@ -65,6 +112,7 @@ void CapacityProjection::sum_pool(const fb::Pool& pool) {
 }
 
 void CapacityProjection::update_placed_bytes(const RecordSet& records) {
+  removed_bytes_.clear();
   placements_.update_placements(records);
   std::set<PoolId> pool_ids;
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
@@ -81,46 +129,29 @@ void CapacityProjection::update_placed_bytes(const RecordSet& records) {
 }
 
 CapacityProjection::Verdict CapacityProjection::judge_change(const std::shared_ptr<const UsageModel>& model,
-                                                             const RecordSet& before, const RecordSet& after) {
-  if (model->is_summary && !covers_reporting_daemons(*model, after)) return {.needs_reports = true};
+                                                             const Change& change) {
+  if (model->is_summary && !covers_reporting_daemons(*model, change.after)) return {.needs_reports = true};
   if (std::exchange(model_, model) != model) {
     summed_pools_.clear();
     placed_bytes_.clear();
   }
-  // The thresholds of the same request apply.
-  const fb::CapacityThresholdsT thresholds = map::read_capacity_thresholds(after);
-  const double limit_percent = thresholds.move_limit_percent - (model->is_summary ? kSummaryMarginPercent : 0);
-  update_placed_bytes(after);
-  const auto exceeds_limit = [&](const auto& entry) {
-    return compute_percent(entry.second, find_bytes(placed_bytes_, entry.first)) > limit_percent;
-  };
-  if (std::ranges::none_of(model->daemons, exceeds_limit)) return {};
-
-  const PlacedBytes bytes_after = placed_bytes_;
-  update_placed_bytes(before);
-  const auto compute_excess = [=](double percent) { return std::pow(std::max(percent - limit_percent, 0.0), 2); };
-  std::pair<double, DaemonId> fullest{};  // Of those that gain data and exceed the limit.
-  size_t exceeding_count = 0;
-  double excess_growth = 0;
-  for (const auto& [id, daemon] : model->daemons) {
-    const double percent_before = compute_percent(daemon, find_bytes(placed_bytes_, id));
-    const double percent_after = compute_percent(daemon, find_bytes(bytes_after, id));
-    const bool gains_data = percent_after > percent_before;
-    // Taking data from a failed daemon relieves nothing.
-    if (gains_data || daemon.is_reported) {
-      excess_growth +=
-          (compute_excess(percent_after) - compute_excess(percent_before)) * static_cast<double>(daemon.capacity_bytes);
-    }
-    if (!gains_data || percent_after <= limit_percent) continue;
-    ++exceeding_count;
-    fullest = std::max(fullest, {percent_after, id});
+  update_placed_bytes(change.before_forced_writes ? *change.before_forced_writes : change.before);
+  const PlacedBytes initial_bytes = placed_bytes_;
+  if (change.before_forced_writes) update_placed_bytes(change.before);
+  PlacedBytes bytes_before = placed_bytes_;
+  update_placed_bytes(change.after);
+  PlacedBytes bytes_after = placed_bytes_;
+  const auto freed_bytes = std::make_shared<const PlacedBytes>(
+      change.is_group ? removed_bytes_ : subtract_bytes(initial_bytes, bytes_after));
+  if (change.is_group) add_bytes(bytes_after, *freed_bytes);
+  for (const auto& reserved_bytes : change.reserved_freed_bytes) {
+    add_bytes(bytes_before, *reserved_bytes);
+    add_bytes(bytes_after, *reserved_bytes);
   }
-  if (exceeding_count == 0) return {};
-  if (model->is_summary) return {.needs_reports = true};
-  if (excess_growth < 0 && fullest.first < thresholds.full_percent) return {};
-  const std::string others = exceeding_count == 1 ? "" : fmt::format(", and so would {} more", exceeding_count - 1);
-  return {fmt::format("daemon {} would be {:.0f}% full and exceed move_limit_percent {}{}", fullest.second,
-                      std::max(std::round(fullest.first), limit_percent + 1), thresholds.move_limit_percent, others)};
+  // The thresholds of the same request apply.
+  Verdict verdict = compare_usage(*model, map::read_capacity_thresholds(change.after), bytes_before, bytes_after);
+  verdict.freed_bytes = freed_bytes;
+  return verdict;
 }
 
 }  // namespace clustermap::controller

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "controller/placement_table.h"
 #include "controller/usage_model.h"
@@ -14,18 +15,27 @@ namespace clustermap::controller {
 // decreases. That is the sum of the squared percentages above it, by capacity, so evening the usage out decreases it.
 class CapacityProjection {
  public:
+  using PlacedBytes = absl::flat_hash_map<DaemonId, uint64_t>;
+  struct Change {
+    std::optional<RecordSet> before_forced_writes{};  // Only if it has such writes, which are not judged.
+    RecordSet before;
+    RecordSet after;
+    bool is_group = false;  // Any of its parts may fail, so none can use the space that another frees.
+    // What `before` has freed by changes that may still fail. That space counts as used.
+    std::vector<std::shared_ptr<const PlacedBytes>> reserved_freed_bytes{};
+  };
   struct Verdict {
     std::string risk{};          // Empty if the change fits.
     bool needs_reports = false;  // The model is a summary, which permits only what fits with a margin.
+    std::shared_ptr<const PlacedBytes> freed_bytes{};  // If it fits: at least what any of its parts frees.
   };
 
-  // Places only the PGs that may differ from those of the previous call, so `after` should follow that call's.
-  Verdict judge_change(const std::shared_ptr<const UsageModel>& model, const RecordSet& before, const RecordSet& after);
+  // Places only the PGs that may differ from those of the previous call, so `change` should follow that call's.
+  Verdict judge_change(const std::shared_ptr<const UsageModel>& model, const Change& change);
   // Places all PGs of `records`, so that the first judge_change() need not.
   void prepare_placements(const RecordSet& records) { placements_.update_placements(records); }
 
  private:
-  using PlacedBytes = absl::flat_hash_map<DaemonId, uint64_t>;
   // The placements that `placed_bytes_` sums.
   struct SummedPool {
     std::vector<uint64_t> copy_bytes{};  // By PG.
@@ -41,6 +51,7 @@ class CapacityProjection {
   PlacementTable placements_;
   std::map<PoolId, SummedPool> summed_pools_;
   PlacedBytes placed_bytes_;
+  PlacedBytes removed_bytes_;  // Of the copies that have left each daemon in the last update_placed_bytes().
 };
 
 }  // namespace clustermap::controller

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "controller/capacity_guard.h"
@@ -266,14 +265,50 @@ TEST_F(CapacityTest, ReservationLastsUntilItsRecordChangesOrItsEvidenceExpires) 
   EXPECT_FALSE(is_reserved());
 }
 
-// Known issue K80: a reservation also frees space, and the leader does not learn that its command has failed.
 TEST_F(CapacityTest, SpaceThatAnUnappliedChangeWouldFreeIsNotAvailable) {
   add_pool({{600, {0}}, {200, {0}}, {150, {1}}});
   analyze_reports({800, 150, 0, 0, 0, 0});
   EXPECT_NE(judge_writes({make_move(2, {0})}), "");
   EXPECT_EQ(judge_writes({make_move(1, {2})}, false), "");
-  const std::string risk = judge_writes({make_move(2, {0})});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(risk, ""), "risk");
+  EXPECT_EQ(judge_writes({make_move(2, {0})}), "daemon 0 would be 95% full and exceed move_limit_percent 90");
+  apply_write(make_move(1, {2}));
+  EXPECT_EQ(judge_writes({make_move(2, {0})}), "");
+}
+
+TEST_F(CapacityTest, SpaceThatAnUnappliedForcedWriteWouldFreeIsAvailableOnlyToItsBatch) {
+  add_pool({{600, {0}}, {200, {0}}, {150, {1}}, {10, {3}}});
+  analyze_reports({800, 150, 0, 10, 0, 0});
+  EXPECT_EQ(judge_writes({make_move(2, {0})}, true, {make_move(1, {2})}), "");
+  EXPECT_EQ(judge_writes({make_move(3, {4})}, false, {make_move(1, {2})}), "");
+  EXPECT_NE(judge_writes({make_move(2, {0})}), "");
+}
+
+TEST_F(CapacityTest, ConcurrentChangeCannotUseTheSpaceThatAnotherOfItsGroupFrees) {
+  add_pool({{600, {0}}, {200, {0}}, {150, {1}}, {10, {3}}});
+  analyze_reports({800, 150, 0, 10, 0, 0});
+  std::array<std::optional<std::string>, 3> risks;
+  start_query({make_move(3, {4})}, risks[0]);
+  start_query({make_move(1, {2})}, risks[1]);
+  start_query({make_move(2, {0})}, risks[2]);
+  run_until([&] { return std::ranges::count(risks, std::optional<std::string>()) == 0; });
+  EXPECT_THAT(risks, ElementsAre("", "", "daemon 0 would be 95% full and exceed move_limit_percent 90"));
+}
+
+TEST_F(CapacityTest, NewLeadersKeepTheLimitOfADaemonThatHasNotReportedToThem) {
+  add_pool({{300, {0}}, {300, {1}}});
+  analyze_reports({300, 300, 0, 0, 0, 700});
+  for (int leadership = 0; leadership < 2; ++leadership) {
+    guard.clear_requests(now += 1min);
+    analyzer = {};
+    analyze_reports({300, 300, 0, 0, 0});
+    ASSERT_FALSE(model->daemons.contains(5));
+    EXPECT_THAT(judge_writes({make_move(1, {5})}), HasSubstr("daemon 5 would be 100% full"));
+  }
+  fb::DaemonT replaced_daemon = make_daemon(5);
+  replaced_daemon.fullness = fb::Fullness::Unreported;
+  apply_write(make_write(replaced_daemon));
+  analyze_reports({300, 300, 0, 0, 0});
+  EXPECT_EQ(judge_writes({make_move(1, {5})}), "");
 }
 
 TEST_F(CapacityTest, HoldsOnlyTheCommandsThatDoNotFit) {
