@@ -175,6 +175,7 @@ names the last commit that changed its substance.
 - [Testing the witnesses](testing-the-witnesses.md)
 - [Retries of the example store add no load](retries-that-add-no-load.md)
 - [The cell on separate machines](cell-on-separate-machines.md)
+- [Where a cell's commands wait](cell-commit-latency.md)
 - [The promises of 0.6, checked against recorded histories](promise-check-0.6.md)
 
 ## Bugs
