@@ -97,14 +97,16 @@ void StatusMonitor::start_analysis() {
         pg_reader_.set_analysis(analysis_, epoch, map::read_capacity_thresholds(records_).full_percent / 100.0);
         resume_time_ = now_ + std::min<ServiceTime>(kIdleTimeFactor * (now_ - start_time), std::chrono::seconds(1));
         if (query) send_answer(query->query_id(), std::move(result.second));
-        // A plan waits for the reports that a new leader lacks.
-        const bool has_sizes = analysis_.usage_model == nullptr || analysis_.usage_model->is_complete;
-        for (const auto& [id, lists_pg_bytes] : usage_query_ids) {
-          send_answer(id, lists_pg_bytes && !has_sizes ? std::nullopt
-                                                       : std::optional(make_usage_answer(analysis_, lists_pg_bytes)));
-        }
+        for (const auto& [id, lists_pg_bytes] : usage_query_ids) answer_usage_query(id, lists_pg_bytes);
         start_analysis();
       });
+}
+
+void StatusMonitor::answer_usage_query(uint64_t query_id, bool lists_pg_bytes) {
+  // A plan waits for the reports that a new leader lacks.
+  const bool has_sizes = analysis_.usage_model == nullptr || analysis_.usage_model->is_complete;
+  send_answer(query_id, lists_pg_bytes && !has_sizes ? std::nullopt
+                                                     : std::optional(make_usage_answer(analysis_, lists_pg_bytes)));
 }
 
 void StatusMonitor::send_answer(uint64_t query_id, std::optional<pb::ControllerAnswer> answer) {

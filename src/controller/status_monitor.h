@@ -74,6 +74,7 @@ class StatusMonitor {
   // Until then, a missing report may only be on its way.
   bool has_listened_long_enough() const { return analysis_listening_time_ >= StatusTable::kReportLifetime; }
   void start_analysis();
+  void answer_usage_query(uint64_t query_id, bool lists_pg_bytes);
   // Runs on the thread of `background_`, after the analyzer has its inputs.
   void track_unpeered_pgs(std::span<const PlacementVersion> versions);
   void answer_peering_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);

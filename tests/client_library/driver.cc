@@ -118,6 +118,12 @@ class Driver {
     if (method == "fetch_attachments") return describe_attachments(client_->fetch_attachments(timeout));
     if (method == "uses_agent") return client_->uses_agent();
     if (method == "get_daemon_status") return describe_daemon(client_->get_daemon_status());
+    return handle_local_request(method, request);
+  }
+
+ private:
+  // The methods that send nothing to the cluster.
+  Json handle_local_request(const std::string& method, const Json& request) {
     if (method == "fork") return fork_children(request.at("child_count"));
     if (method == "fork_idle_child") return fork_idle_child();
     if (method == "fork_twice") return fork_twice();
@@ -132,7 +138,6 @@ class Driver {
     return events_;
   }
 
- private:
   ClusterMap boot_daemon(const nlohmann::json& request, Client::Timeout timeout) {
     if (request.value("serves_by_peering", false)) client_->set_serving_rule(ServingRule::kPeering);
     return client_->boot_daemon(request.at("addresses"), timeout);

@@ -140,6 +140,18 @@ TEST_F(GrantHistoryTest, LocationHasThePoolsOfAClientThatLeftWhileADaemonMayMiss
 }
 
 TEST_F(GrantHistoryTest, LocationIncludesEveryPastPoolOfEachClientThatWasThere) {
+  // Returns the pools that the client had from `first_epoch` until it was last on the host.
+  const auto list_expected_pools = [this](const std::string& name, uint64_t first_epoch) {
+    std::set<PoolId> past_ids;
+    std::set<PoolId> expected_ids;
+    for (uint64_t epoch = first_epoch; epoch <= state.epoch; ++epoch) {
+      const auto value = past_records[epoch].find_record(map::make_client_key(name));
+      if (!value) continue;
+      past_ids.insert(map::decode_record<fb::Client>(*value)->grants()->Get(0)->pool_id());
+      if (LocationGrants::list_scopes(value).contains("host:h1")) expected_ids = past_ids;
+    }
+    return expected_ids;
+  };
   for (const size_t max_grant_count : {16, 1000}) {
     history = make_history(max_grant_count);
     history.handle_snapshot(state);
@@ -156,14 +168,8 @@ TEST_F(GrantHistoryTest, LocationIncludesEveryPastPoolOfEachClientThatWasThere) 
       const auto ids = find_location_pools("host:h1", first_epoch);
       known_count += ids.has_value();
       for (int index = 0; ids && index < 8; ++index) {
-        std::set<PoolId> past_ids;
-        for (uint64_t epoch = first_epoch; epoch <= state.epoch; ++epoch) {
-          const auto value = past_records[epoch].find_record(map::make_client_key("vm" + std::to_string(index)));
-          if (!value) continue;
-          past_ids.insert(map::decode_record<fb::Client>(*value)->grants()->Get(0)->pool_id());
-          if (LocationGrants::list_scopes(value).contains("host:h1"))
-            ASSERT_THAT(past_ids, testing::IsSubsetOf(*ids)) << "step " << step;
-        }
+        ASSERT_THAT(list_expected_pools("vm" + std::to_string(index), first_epoch), testing::IsSubsetOf(*ids))
+            << "step " << step;
       }
     }
     EXPECT_GE(known_count, max_grant_count == 1000 ? 450 : 1);
