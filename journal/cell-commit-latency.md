@@ -63,6 +63,9 @@ instead of 1,100. The reported delay stayed below 100 ms, so the late daemons we
 **One request for each record** (6459ce5c) then corrected a wrong verdict, and made the busiest record the limit: 680 commands/s, and a p99 of 10 to 17 s.
 Judging only the extreme values of a record would remove it. That needs a bound on what any daemon can gain from the values between them, and is not built.
 
+**A second update of the placements in each judgement** (3e3fa8f7) corrected another. It raised the steady commit p99 from 107; 127; 139 to 177; 213,
+in separate sessions. The burst and the site's loss did not run again.
+
 ## The limiter
 
 The feed's simulation is deterministic, so each figure is one run.
