@@ -19,10 +19,6 @@ constexpr size_t kSummaryDaemonsPerSecond = 4000;
 constexpr int kIdleTimeFactor = 3;
 constexpr char kQuarantineRisk[] = "a quarantined record prevents the check of capacity";
 
-std::optional<std::string_view> get_value(const pb::Write& write) {
-  return write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt;
-}
-
 bool is_undecodable(const RecordReader& records, std::string_view key) {
   const std::optional<std::string_view> value = records.find_record(key);
   if (!value) return false;
@@ -212,22 +208,18 @@ std::vector<pb::ReplicaStatus::Warning> CapacityGuard::list_warnings() const {
   return warnings;
 }
 
-// Returns the first request that can be judged and, unless that is separate, all others that are not. No two of them
-// write the same key, because a judgement sees only the last value. A change of a pool or a forced write is separate,
-// because only a judgement of its own shows what it frees.
-std::vector<CapacityGuard::Request> CapacityGuard::take_requests(Queue& queue, const UsageModel& model) const {
+// Returns the first request that can be judged and, unless that is separate, all others that are not and that `group`
+// takes. A change of a pool or a forced write is separate, because only a judgement of its own shows what it frees.
+std::vector<CapacityGuard::Request> CapacityGuard::take_requests(Queue& queue, const UsageModel& model,
+                                                                 WriteGroup& group) const {
   std::vector<Request> requests;
   Queue remaining;
-  std::set<std::string> keys;
-  const auto is_key_taken = [&keys](const pb::Write& write) { return keys.contains(write.key()); };
+  const auto is_pool = [](const pb::Write& write) { return write.key().starts_with(map::kPoolPrefix); };
   for (Request& request : queue) {
-    const auto is_pool = [](const pb::Write& write) { return write.key().starts_with(map::kPoolPrefix); };
-    request.is_separate |=
-        !request.query.forced_writes().empty() || std::ranges::any_of(request.query.writes(), is_pool);
+    request.is_separate |= !request.query.forced_writes().empty() || std::ranges::any_of(request.query.writes(), is_pool);
     const bool is_ready = request.query.min_epoch() <= state_.epoch && !(request.needs_reports && model.is_summary);
     if (is_ready && (requests.empty() || !(requests.front().is_separate || request.is_separate)) &&
-        std::ranges::none_of(request.query.writes(), is_key_taken)) {
-      for (const pb::Write& write : request.query.writes()) keys.insert(write.key());
+        group.add_writes(request.query.writes(), request.may_vary && (requests.empty() || requests.front().may_vary))) {
       requests.push_back(std::move(request));
     } else {
       remaining.push_back(std::move(request));
@@ -243,25 +235,21 @@ void CapacityGuard::start_judgement() {
   if (model == nullptr) return;
   Queue* queue = nullptr;
   std::vector<Request> requests;
+  WriteGroup group;
   for (int attempt = 0; attempt < 2 && requests.empty(); ++attempt) {
     queue = (has_served_gateway_ = !has_served_gateway_) ? &gateway_requests_ : &command_requests_;
-    requests = take_requests(*queue, *model);
+    requests = take_requests(*queue, *model, group);
   }
   if (requests.empty()) return;
-  if (model->daemons.empty()) return finish_judgement(*queue, std::move(requests), {});
+  if (model->daemons.empty()) return finish_judgement(*queue, std::move(requests), group, {});
 
-  // A request that repeats a reserved change, such as a retry, is judged again in place of it.
-  Writes writes;
   Writes base_writes;
-  std::set<std::string_view> keys;
-  for (const Request& request : requests) {
-    writes.MergeFrom(request.query.writes());
-    for (const pb::Write& write : request.query.writes()) keys.insert(write.key());
-  }
   std::erase_if(reservations_, [this](const auto& entry) { return entry.second.deadline <= now_; });
-  CapacityProjection::Change change{.before = state_.records, .after = {}, .is_group = requests.size() > 1};
+  CapacityProjection::Change change{
+      .before = state_.records, .after = {}, .is_group = requests.size() > 1, .varied_pgs = group.list_varied_pgs()};
   for (const auto& [key, reservation] : reservations_) {
-    if (keys.contains(key)) continue;
+    // A request that repeats a reserved change, such as a retry, is judged again in place of it.
+    if (group.contains_key(key)) continue;
     *base_writes.Add() = reservation.write;
     if (reservation.freed_bytes != nullptr &&
         std::ranges::count(change.reserved_freed_bytes, reservation.freed_bytes) == 0)
@@ -271,46 +259,52 @@ void CapacityGuard::start_judgement() {
   is_judging_ = true;
   background_.run_task(
       [this, model, change = std::move(change), base_writes = std::move(base_writes),
-       forced_writes = std::move(forced_writes), writes = std::move(writes)]() mutable {
+       forced_writes = std::move(forced_writes), writes = group.list_writes(),
+       highest_weights = group.list_highest_weights()]() mutable {
         apply_writes(change.before, base_writes);
         if (!forced_writes.empty()) change.before_forced_writes = change.before;
         apply_writes(change.before, forced_writes);
         change.after = change.before;
         apply_writes(change.after, writes);
+        if (!highest_weights.empty()) apply_writes(change.after_highest_weights.emplace(change.after), highest_weights);
         return projection_.judge_change(model, change);
       },
-      [this, queue, requests = std::move(requests), term = term_,
+      [this, queue, requests = std::move(requests), group, term = term_,
        start_time = now_](const CapacityProjection::Verdict& verdict) mutable {
         is_judging_ = false;
         if (term != term_) return;
         if (queue == &command_requests_)
           command_resume_time_ = std::max(command_resume_time_, now_) + kIdleTimeFactor * (now_ - start_time);
-        finish_judgement(*queue, std::move(requests), verdict);
+        finish_judgement(*queue, std::move(requests), group, verdict);
       });
 }
 
-void CapacityGuard::finish_judgement(Queue& queue, std::vector<Request> requests,
+// A group that does not fit is judged again without variants, and then one request at a time.
+void CapacityGuard::finish_judgement(Queue& queue, std::vector<Request> requests, const WriteGroup& group,
                                      const CapacityProjection::Verdict& verdict) {
   if (verdict.needs_reports || (!verdict.risk.empty() && requests.size() > 1)) {
-    for (Request& request : requests) (verdict.needs_reports ? request.needs_reports : request.is_separate) = true;
+    for (Request& request : requests) {
+      request.may_vary = false;
+      if (!group.has_variants()) (verdict.needs_reports ? request.needs_reports : request.is_separate) = true;
+    }
     queue.insert(queue.begin(), std::move_iterator(requests.begin()), std::move_iterator(requests.end()));
   } else {
-    for (const Request& request : requests) {
-      if (verdict.risk.empty() && !request.query.is_preview()) reserve_writes(request.query, verdict);
-      request.on_verdict(verdict.risk);
+    // A preview is separate, so the first request stands for all.
+    if (const pb::ControllerQuery& query = requests.front().query; verdict.risk.empty() && !query.is_preview()) {
+      reserve_writes(query.forced_writes(), verdict);
+      reserve_writes(group.list_writes(), verdict);
     }
+    for (const Request& request : requests) request.on_verdict(verdict.risk);
   }
   start_judgement();
 }
 
-void CapacityGuard::reserve_writes(const pb::ControllerQuery& query, const CapacityProjection::Verdict& verdict) {
-  for (const auto* writes : {&query.forced_writes(), &query.writes()}) {
-    for (const pb::Write& write : *writes) {
-      const std::optional<std::string_view> value = state_.records.find_record(write.key());
-      if (!map::may_move_data(write.key(), value, get_value(write))) continue;
-      reservations_[write.key()] = {write, std::optional<std::string>(value), now_ + abi::kEvidenceLifetime,
-                                    verdict.freed_bytes};
-    }
+void CapacityGuard::reserve_writes(const Writes& writes, const CapacityProjection::Verdict& verdict) {
+  for (const pb::Write& write : writes) {
+    const std::optional<std::string_view> value = state_.records.find_record(write.key());
+    if (!map::may_move_data(write.key(), value, get_written_value(write))) continue;
+    reservations_[write.key()] = {write, std::optional<std::string>(value), now_ + abi::kEvidenceLifetime,
+                                  verdict.freed_bytes};
   }
 }
 

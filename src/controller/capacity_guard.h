@@ -4,6 +4,7 @@
 
 #include "controller/capacity_projection.h"
 #include "controller/types.h"
+#include "controller/write_group.h"
 #include "net/background_thread.h"
 #include "protocol/local.pb.h"
 #include "records/epoch_state.h"
@@ -55,6 +56,7 @@ class CapacityGuard {
     std::function<void(const std::string& risk)> on_verdict;
     ServiceTime deadline{};      // Of a gateway's.
     bool is_separate = false;    // Otherwise it is judged together with the other requests of its queue.
+    bool may_vary = true;  // It may join a group that writes its record. See WriteGroup.
     bool needs_reports = false;  // See CapacityProjection::Verdict.
     std::string body{};          // Of the controller's command.
   };
@@ -77,12 +79,12 @@ class CapacityGuard {
   };
 
   std::shared_ptr<const UsageModel> select_model() const;
-  std::vector<Request> take_requests(Queue& queue, const UsageModel& model) const;
+  std::vector<Request> take_requests(Queue& queue, const UsageModel& model, WriteGroup& group) const;
   std::shared_ptr<const UsageModel> add_inherited_daemons(std::shared_ptr<const UsageModel> model);
   void prepare_projection();
   void start_judgement();
-  void finish_judgement(Queue& queue, std::vector<Request> requests, const CapacityProjection::Verdict& verdict);
-  void reserve_writes(const pb::ControllerQuery& query, const CapacityProjection::Verdict& verdict);
+  void finish_judgement(Queue& queue, std::vector<Request> requests, const WriteGroup& group, const CapacityProjection::Verdict& verdict);
+  void reserve_writes(const Writes& writes, const CapacityProjection::Verdict& verdict);
   bool is_command_due(const CommandState& state) const;
 
   const EpochState& state_;

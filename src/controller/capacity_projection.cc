@@ -14,8 +14,10 @@ namespace {
 
 using PlacedBytes = CapacityProjection::PlacedBytes;
 
-// A summary is some seconds old, and lacks the sizes of single PGs.
-constexpr double kSummaryMarginPercent = 10;
+// For estimates. A summary is some seconds old, and lacks the sizes of single PGs. A weight between two others can place
+// a few PGs as neither of them does.
+constexpr double kMarginPercent = 10;
+constexpr char kVariantsRisk[] = "the values of a record must be judged one at a time";
 
 double compute_percent(const UsageModel::Daemon& daemon, uint64_t placed_bytes) {
   return 100 * static_cast<double>(daemon.other_bytes + placed_bytes) / static_cast<double>(daemon.capacity_bytes);
@@ -51,8 +53,8 @@ PlacedBytes subtract_bytes(const PlacedBytes& left, const PlacedBytes& right) {
 }
 
 CapacityProjection::Verdict compare_usage(const UsageModel& model, const fb::CapacityThresholdsT& thresholds,
-                                          const PlacedBytes& bytes_before, const PlacedBytes& bytes_after) {
-  const double limit_percent = thresholds.move_limit_percent - (model.is_summary ? kSummaryMarginPercent : 0);
+                                          const PlacedBytes& bytes_before, const PlacedBytes& bytes_after, bool has_variants) {
+  const double limit_percent = thresholds.move_limit_percent - (model.is_summary ? kMarginPercent : 0) - (has_variants ? kMarginPercent : 0);
   const auto compute_excess = [=](double percent) { return std::pow(std::max(percent - limit_percent, 0.0), 2); };
   std::pair<double, DaemonId> fullest{};  // Of those that gain data and exceed the limit.
   size_t exceeding_count = 0;
@@ -71,6 +73,7 @@ CapacityProjection::Verdict compare_usage(const UsageModel& model, const fb::Cap
     fullest = std::max(fullest, {percent_after, id});
   }
   if (exceeding_count == 0) return {};
+  if (has_variants) return {kVariantsRisk};
   if (model.is_summary) return {.needs_reports = true};
   if (excess_growth < 0 && fullest.first < thresholds.full_percent) return {};
   const std::string others = exceeding_count == 1 ? "" : fmt::format(", and so would {} more", exceeding_count - 1);
@@ -128,6 +131,28 @@ void CapacityProjection::update_placed_bytes(const RecordSet& records) {
   std::erase_if(summed_pools_, [&](const auto& entry) { return !pool_ids.contains(entry.first); });
 }
 
+bool CapacityProjection::add_variants(const Change& change, PlacedBytes& bytes_after, PlacedBytes& freed_bytes) {
+  if (change.after_highest_weights) {
+    const PlacedBytes lowest_bytes = placed_bytes_;
+    update_placed_bytes(*change.after_highest_weights);
+    PlacedBytes highest_bytes = placed_bytes_;
+    add_bytes(highest_bytes, removed_bytes_);
+    // The reservation has the lowest weights, so the gains of the highest must count as used too.
+    const PlacedBytes gained_bytes = subtract_bytes(highest_bytes, lowest_bytes);
+    add_bytes(bytes_after, gained_bytes);
+    add_bytes(freed_bytes, gained_bytes);
+  }
+  // Whatever an override names, a daemon gains at most one copy of its PG. During a split it also moves the children.
+  uint64_t copy_bytes = 0;
+  for (const auto& [pool_id, pg] : change.varied_pgs) {
+    const auto* pool = map::find_decoded<fb::Pool>(change.after, map::make_pool_key(pool_id));
+    if (pool == nullptr || pg >= pool->pg_count() || map::get_placement_pg_count(*pool) != pool->pg_count()) return false;
+    copy_bytes += model_->get_copy_bytes(*pool, pg);
+  }
+  for (const auto& [id, daemon] : model_->daemons) bytes_after[id] += copy_bytes;
+  return true;
+}
+
 CapacityProjection::Verdict CapacityProjection::judge_change(const std::shared_ptr<const UsageModel>& model,
                                                              const Change& change) {
   if (model->is_summary && !covers_reporting_daemons(*model, change.after)) return {.needs_reports = true};
@@ -141,16 +166,17 @@ CapacityProjection::Verdict CapacityProjection::judge_change(const std::shared_p
   PlacedBytes bytes_before = placed_bytes_;
   update_placed_bytes(change.after);
   PlacedBytes bytes_after = placed_bytes_;
-  const auto freed_bytes = std::make_shared<const PlacedBytes>(
-      change.is_group ? removed_bytes_ : subtract_bytes(initial_bytes, bytes_after));
-  if (change.is_group) add_bytes(bytes_after, *freed_bytes);
+  PlacedBytes freed_bytes = change.is_group ? removed_bytes_ : subtract_bytes(initial_bytes, bytes_after);
+  if (change.is_group) add_bytes(bytes_after, freed_bytes);
+  const bool has_variants = change.after_highest_weights || !change.varied_pgs.empty();
+  if (has_variants && !add_variants(change, bytes_after, freed_bytes)) return {kVariantsRisk};
   for (const auto& reserved_bytes : change.reserved_freed_bytes) {
     add_bytes(bytes_before, *reserved_bytes);
     add_bytes(bytes_after, *reserved_bytes);
   }
   // The thresholds of the same request apply.
-  Verdict verdict = compare_usage(*model, map::read_capacity_thresholds(change.after), bytes_before, bytes_after);
-  verdict.freed_bytes = freed_bytes;
+  Verdict verdict = compare_usage(*model, map::read_capacity_thresholds(change.after), bytes_before, bytes_after, has_variants);
+  verdict.freed_bytes = std::make_shared<const PlacedBytes>(std::move(freed_bytes));
   return verdict;
 }
 

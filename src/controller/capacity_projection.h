@@ -21,6 +21,10 @@ class CapacityProjection {
     RecordSet before;
     RecordSet after;
     bool is_group = false;  // Any of its parts may fail, so none can use the space that another frees.
+    // A group may have several values for a record, of which `after` has one. Then it must fit with a margin.
+    // Where daemons have several weights, `after` has the lowest, and this map the highest.
+    std::optional<RecordSet> after_highest_weights{};
+    std::vector<std::pair<PoolId, uint32_t>> varied_pgs{};  // Those with several overrides.
     // What `before` has freed by changes that may still fail. That space counts as used.
     std::vector<std::shared_ptr<const PlacedBytes>> reserved_freed_bytes{};
   };
@@ -43,6 +47,8 @@ class CapacityProjection {
   };
 
   void update_placed_bytes(const RecordSet& records);
+  // Adds what the other values of the records can move to any daemon. Returns false if that is unknown.
+  bool add_variants(const Change& change, PlacedBytes& bytes_after, PlacedBytes& freed_bytes);
   void sum_pool(const fb::Pool& pool);
   void replace_copies(SummedPool& summed, std::span<const DaemonId> ids);
   void remove_copies(SummedPool& summed);

@@ -248,6 +248,46 @@ TEST_F(CapacityTest, JudgesEachOfConcurrentChangesOfOneRecord) {
   EXPECT_THAT(risks, ElementsAre("", "daemon 0 would be 95% full and exceed move_limit_percent 90", ""));
 }
 
+TEST_F(CapacityTest, OneJudgementAnswersManyChangesOfOneRecord) {
+  add_pool({{100, {0}}, {100, {1}}, {100, {2}}});
+  analyze_reports({100, 100, 100, 0, 0, 0});
+  std::array<std::optional<std::string>, 41> risks;
+  for (uint32_t index = 0; index < risks.size(); ++index) {
+    fb::DaemonT daemon = make_daemon(3);
+    daemon.weight += index;
+    start_query({index % 2 == 0 ? make_move(1, {index % kDaemonCount}) : make_write(daemon)}, risks.at(index));
+  }
+  // The first request was judged alone. A single judgement then answers all others.
+  net::Timer timer(loop);
+  std::set<ptrdiff_t> answer_counts;
+  std::function<void()> record_count = [&] {
+    const ptrdiff_t count = std::ranges::count(risks, std::optional<std::string>(""));
+    answer_counts.insert(count);
+    count == std::ssize(risks) ? loop.stop() : timer.start_once(0ms, record_count);
+  };
+  timer.start_once(0ms, record_count);
+  loop.run();
+  EXPECT_THAT(answer_counts, testing::IsSubsetOf({0, 1, 41}));
+}
+
+TEST_F(CapacityTest, RefusesOnlyTheWeightsOfOneDaemonThatDoNotFit) {
+  // Without overrides, the weights place these 256 PGs.
+  test::put_object(state.records, test::make_pool(1, 256, 1, 0));
+  analyze_reports({300, 300, 300, 300, 300, 300});
+  const auto make_weight = [](uint32_t factor) {
+    fb::DaemonT daemon = make_daemon(3);
+    daemon.weight = daemon.weight / 10 * factor;
+    return make_write(daemon);
+  };
+  for (const std::array<uint32_t, 4> factors : {std::array<uint32_t, 4>{11, 9, 500, 12}, {11, 500, 12, 9}, {11, 12, 9, 500}}) {
+    std::array<std::optional<std::string>, 4> risks;
+    for (size_t index = 0; index < risks.size(); ++index) start_query({make_weight(factors.at(index))}, risks.at(index));
+    run_until([&] { return std::ranges::count(risks, std::optional<std::string>()) == 0; });
+    for (size_t index = 0; index < risks.size(); ++index)
+      EXPECT_EQ(risks.at(index) == "", factors.at(index) != 500) << index << ": " << risks.at(index).value_or("");
+  }
+}
+
 TEST_F(CapacityTest, ReservationLastsUntilItsRecordChangesOrItsEvidenceExpires) {
   add_small_pgs();
   const auto is_reserved = [this] { return !judge_writes({make_move(2, {0})}).empty(); };
