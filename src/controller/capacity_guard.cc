@@ -216,7 +216,8 @@ std::vector<CapacityGuard::Request> CapacityGuard::take_requests(Queue& queue, c
   Queue remaining;
   const auto is_pool = [](const pb::Write& write) { return write.key().starts_with(map::kPoolPrefix); };
   for (Request& request : queue) {
-    request.is_separate |= !request.query.forced_writes().empty() || std::ranges::any_of(request.query.writes(), is_pool);
+    request.is_separate |=
+        !request.query.forced_writes().empty() || std::ranges::any_of(request.query.writes(), is_pool);
     const bool is_ready = request.query.min_epoch() <= state_.epoch && !(request.needs_reports && model.is_summary);
     if (is_ready && (requests.empty() || !(requests.front().is_separate || request.is_separate)) &&
         group.add_writes(request.query.writes(), request.may_vary && (requests.empty() || requests.front().may_vary))) {

@@ -56,7 +56,7 @@ class CapacityGuard {
     std::function<void(const std::string& risk)> on_verdict;
     ServiceTime deadline{};      // Of a gateway's.
     bool is_separate = false;    // Otherwise it is judged together with the other requests of its queue.
-    bool may_vary = true;  // It may join a group that writes its record. See WriteGroup.
+    bool may_vary = true;        // It may join a group that writes its record. See WriteGroup.
     bool needs_reports = false;  // See CapacityProjection::Verdict.
     std::string body{};          // Of the controller's command.
   };
@@ -83,7 +83,8 @@ class CapacityGuard {
   std::shared_ptr<const UsageModel> add_inherited_daemons(std::shared_ptr<const UsageModel> model);
   void prepare_projection();
   void start_judgement();
-  void finish_judgement(Queue& queue, std::vector<Request> requests, const WriteGroup& group, const CapacityProjection::Verdict& verdict);
+  void finish_judgement(Queue& queue, std::vector<Request> requests, const WriteGroup& group,
+                        const CapacityProjection::Verdict& verdict);
   void reserve_writes(const Writes& writes, const CapacityProjection::Verdict& verdict);
   bool is_command_due(const CommandState& state) const;
 

@@ -14,8 +14,8 @@ namespace {
 
 using PlacedBytes = CapacityProjection::PlacedBytes;
 
-// For estimates. A summary is some seconds old, and lacks the sizes of single PGs. A weight between two others can place
-// a few PGs as neither of them does.
+// For estimates. A summary is some seconds old, and lacks the sizes of single PGs. A weight between two others can
+// place a few PGs as neither of them does.
 constexpr double kMarginPercent = 10;
 constexpr char kVariantsRisk[] = "the values of a record must be judged one at a time";
 
@@ -53,8 +53,10 @@ PlacedBytes subtract_bytes(const PlacedBytes& left, const PlacedBytes& right) {
 }
 
 CapacityProjection::Verdict compare_usage(const UsageModel& model, const fb::CapacityThresholdsT& thresholds,
-                                          const PlacedBytes& bytes_before, const PlacedBytes& bytes_after, bool has_variants) {
-  const double limit_percent = thresholds.move_limit_percent - (model.is_summary ? kMarginPercent : 0) - (has_variants ? kMarginPercent : 0);
+                                          const PlacedBytes& bytes_before, const PlacedBytes& bytes_after,
+                                          bool has_variants) {
+  const double limit_percent =
+      thresholds.move_limit_percent - (model.is_summary ? kMarginPercent : 0) - (has_variants ? kMarginPercent : 0);
   const auto compute_excess = [=](double percent) { return std::pow(std::max(percent - limit_percent, 0.0), 2); };
   std::pair<double, DaemonId> fullest{};  // Of those that gain data and exceed the limit.
   size_t exceeding_count = 0;
@@ -146,7 +148,8 @@ bool CapacityProjection::add_variants(const Change& change, PlacedBytes& bytes_a
   uint64_t copy_bytes = 0;
   for (const auto& [pool_id, pg] : change.varied_pgs) {
     const auto* pool = map::find_decoded<fb::Pool>(change.after, map::make_pool_key(pool_id));
-    if (pool == nullptr || pg >= pool->pg_count() || map::get_placement_pg_count(*pool) != pool->pg_count()) return false;
+    if (pool == nullptr || pg >= pool->pg_count() || map::get_placement_pg_count(*pool) != pool->pg_count())
+      return false;
     copy_bytes += model_->get_copy_bytes(*pool, pg);
   }
   for (const auto& [id, daemon] : model_->daemons) bytes_after[id] += copy_bytes;
@@ -175,7 +178,8 @@ CapacityProjection::Verdict CapacityProjection::judge_change(const std::shared_p
     add_bytes(bytes_after, *reserved_bytes);
   }
   // The thresholds of the same request apply.
-  Verdict verdict = compare_usage(*model, map::read_capacity_thresholds(change.after), bytes_before, bytes_after, has_variants);
+  Verdict verdict =
+      compare_usage(*model, map::read_capacity_thresholds(change.after), bytes_before, bytes_after, has_variants);
   verdict.freed_bytes = std::make_shared<const PlacedBytes>(std::move(freed_bytes));
   return verdict;
 }

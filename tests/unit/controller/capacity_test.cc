@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "controller/capacity_guard.h"
@@ -279,9 +280,11 @@ TEST_F(CapacityTest, RefusesOnlyTheWeightsOfOneDaemonThatDoNotFit) {
     daemon.weight = daemon.weight / 10 * factor;
     return make_write(daemon);
   };
-  for (const std::array<uint32_t, 4> factors : {std::array<uint32_t, 4>{11, 9, 500, 12}, {11, 500, 12, 9}, {11, 12, 9, 500}}) {
+  for (const std::array<uint32_t, 4> factors :
+       {std::array<uint32_t, 4>{11, 9, 500, 12}, {11, 500, 12, 9}, {11, 12, 9, 500}}) {
     std::array<std::optional<std::string>, 4> risks;
-    for (size_t index = 0; index < risks.size(); ++index) start_query({make_weight(factors.at(index))}, risks.at(index));
+    for (size_t index = 0; index < risks.size(); ++index)
+      start_query({make_weight(factors.at(index))}, risks.at(index));
     run_until([&] { return std::ranges::count(risks, std::optional<std::string>()) == 0; });
     for (size_t index = 0; index < risks.size(); ++index)
       EXPECT_EQ(risks.at(index) == "", factors.at(index) != 500) << index << ": " << risks.at(index).value_or("");
@@ -349,6 +352,17 @@ TEST_F(CapacityTest, NewLeadersKeepTheLimitOfADaemonThatHasNotReportedToThem) {
   apply_write(make_write(replaced_daemon));
   analyze_reports({300, 300, 0, 0, 0});
   EXPECT_EQ(judge_writes({make_move(1, {5})}), "");
+}
+
+// Known issue K83: a record has one reservation, and the leader does not learn which command has written it.
+TEST_F(CapacityTest, EachOfTwoPermittedChangesOfOneRecordIsReserved) {
+  add_small_pgs();
+  EXPECT_EQ(judge_writes({make_move(1, {4})}, false), "");
+  EXPECT_EQ(judge_writes({make_move(1, {0})}, false), "");
+  EXPECT_NE(judge_writes({make_move(2, {0})}), "");
+  apply_write(make_move(1, {4}));
+  const std::string risk = judge_writes({make_move(2, {0})});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(risk, ""), "risk");
 }
 
 TEST_F(CapacityTest, HoldsOnlyTheCommandsThatDoNotFit) {
