@@ -61,7 +61,13 @@ The last two rows are worse in two runs. The limiter's rate, about 350 kB/s, now
 instead of 1,100. The reported delay stayed below 100 ms, so the late daemons were few, or waited in the simulator's processes. That is not traced.
 
 **One request for each record** (6459ce5c) then corrected a wrong verdict, and made the busiest record the limit: 680 commands/s, and a p99 of 10 to 17 s.
-Judging only the extreme values of a record would remove it. That needs a bound on what any daemon can gain from the values between them, and is not built.
+
+**A group now holds several values of a record.** For weights it places the lowest and the highest, and adds both gains. For overrides it adds one copy of
+the PG to every daemon. A weight in between can place a few PGs differently, so that bound must fit with a margin of 10 points, and otherwise the values are judged
+one at a time. Three runs applied 1,314, 1,532 and 1,074 commands/s, with a p99 of 724, 799 and 1,248. They did not alternate with the three before, which ran on
+another idle machine. A queue for each principal was not built: the steady principal alone sends its busiest daemon about as many changes as half of the judgements.
+
+[Counting what a reservation frees](capacity-guard.md#concurrent-changes) corrected another verdict, and raised the steady commit p99 from 107; 127; 139 to 177; 213.
 
 **A second update of the placements in each judgement** (3e3fa8f7) corrected another. It raised the steady commit p99 from 107; 127; 139 to 177; 213,
 in separate sessions. The burst and the site's loss did not run again.

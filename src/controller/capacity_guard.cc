@@ -258,6 +258,7 @@ void CapacityGuard::start_judgement() {
   }
   Writes forced_writes = requests.front().query.forced_writes();
   is_judging_ = true;
+  ++judgement_count_;
   background_.run_task(
       [this, model, change = std::move(change), base_writes = std::move(base_writes),
        forced_writes = std::move(forced_writes), writes = group.list_writes(),

@@ -49,6 +49,7 @@ class CapacityGuard {
   bool take_permission_change() { return std::exchange(has_new_permission_, false); }
   // Names the commands that do not fit.
   std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
+  size_t get_judgement_count() const { return judgement_count_; }
 
  private:
   struct Request {
@@ -101,6 +102,7 @@ class CapacityGuard {
   std::set<uint64_t> open_query_ids_;
   std::map<std::string, Reservation, std::less<>> reservations_;  // By key.
   std::map<CommandKind, Commands> commands_;
+  size_t judgement_count_ = 0;
   bool has_new_permission_ = false;
   bool is_suspended_ = false;
   bool is_prepared_ = false;
