@@ -135,7 +135,13 @@ class Deployment(contextlib.ExitStack):
         # The daemons of boot_and_fail_daemon() stay up without a process.
         target = f"/v1/barrier?epoch={epoch}&timeout_ms=200"
         for member in (cluster.members[0], cluster.members[-1]):
-            wait_until(lambda: self.daemon_ids.isdisjoint(member.get(target).json["pending_daemons"]), "the barrier")
+            wait_until(lambda: self.is_confirmed_by_daemons(member.get(target)), "the barrier")
+
+    def is_confirmed_by_daemons(self, barrier_response):
+        """A member that has lost its quorum for a moment knows no pending daemons."""
+        if barrier_response.json.get("error", {}).get("code") == "no_quorum":
+            return False
+        return self.daemon_ids.isdisjoint(barrier_response.json["pending_daemons"])
 
     def has_all_sessions(self, member):
         sessions = {(session["instance_id"], "agent" in session) for session in list_sessions(member)}
