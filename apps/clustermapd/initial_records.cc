@@ -1,5 +1,6 @@
 #include "initial_records.h"
 
+#include "base/record_format.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "net/ed25519.h"
@@ -38,6 +39,7 @@ pb::WriteSet make_bootstrap_writes(const NodeConfig& config) {
   add_write(writes, kModuleHashKey, get_embedded_module_hash());
   add_generation_writes(writes, create_generation(net::get_unix_time_ms(), 0, net::generate_challenge()));
   add_write(writes, kCreatedWithPlacementV2Key, "1");
+  add_write(writes, kRecordFormat6Key, "1");
   add_write(writes, map::make_token_key(config.admin_token_sha256), map::encode_record(token));
   for (const auto& [id, endpoint] : config.members) {
     add_write(writes, map::make_member_key(id), encode_member(id, endpoint, kInitialVersion));

@@ -20,8 +20,8 @@ inline constexpr std::string_view kIndexPrefix = "s/i/";
 // A further index belongs under abi::kFormatIndexPrefix, where a finalization builds it without delaying commands.
 inline constexpr std::string_view kAddedIndexPrefix = "s/x/";
 #ifdef CLUSTERMAP_NEXT
-// The clients by name. Record format 6 adds this index.
-inline constexpr std::string_view kNextIndexPrefix = "s/x/format/6/";
+// The clients by name. Record format 7 adds this index.
+inline constexpr std::string_view kNextIndexPrefix = "s/x/format/7/";
 #endif
 // Active daemons, as CLASS/SITE/RACK/HOST/ID.
 inline constexpr std::string_view kActiveIndexPrefix = "s/i/active/";

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/record_format.h"
 #include "base/section.h"
 #include "module/commands/removal_marks.h"
 #include "module/dependent_records.h"
@@ -264,6 +265,12 @@ void delete_rollback_records(Step& step) {
   }
 }
 
+void write_format_record(Step& step) {
+  const bool has_format_6 = step.formats.target_format >= 6;
+  if (has_record_format_6(step.transaction) == has_format_6) return;
+  step.transaction.send_write(kRecordFormat6Key, has_format_6 ? OptionalValue("1") : std::nullopt);
+}
+
 Status run_passes(Step& step, const StepPlan& plan, std::string_view cursor) {
   for (read_cursor(step, cursor); step.pass_index < plan.pass_count; ++step.pass_index, step.next_key.clear()) {
     const Pass& pass = kPasses[step.pass_index];
@@ -285,6 +292,7 @@ Status run_passes(Step& step, const StepPlan& plan, std::string_view cursor) {
     write_cursor(step);
   } else if (plan.migrates) {
     delete_rollback_records(step);
+    write_format_record(step);
   }
   return {};
 }

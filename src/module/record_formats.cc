@@ -6,9 +6,9 @@
 
 // The host reads the name of this export.
 #ifdef CLUSTERMAP_NEXT
-extern "C" CLUSTERMAP_EXPORT("record_format_6") void declare_record_format() {}
+extern "C" CLUSTERMAP_EXPORT("record_format_7") void declare_record_format() {}
 #else
-extern "C" CLUSTERMAP_EXPORT("record_format_5") void declare_record_format() {}
+extern "C" CLUSTERMAP_EXPORT("record_format_6") void declare_record_format() {}
 #endif
 
 namespace clustermap::module {
@@ -23,7 +23,7 @@ Result<std::optional<std::string>> convert_record([[maybe_unused]] abi::Migratio
                                                   [[maybe_unused]] std::string_view value) {
 #ifdef CLUSTERMAP_NEXT
   // Unpacking drops the field that test.next_only adds.
-  if (formats.target_format < 6 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {
+  if (formats.target_format < 7 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {
     return std::optional(map::encode_record(map::unpack_record(*map::decode_record<fb::BlocklistEntry>(value))));
   }
 #endif

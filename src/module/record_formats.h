@@ -6,7 +6,7 @@
 #include "base/result.h"
 #include "module/abi.h"
 
-// The conversions between record formats. Releases 0.1 to 0.6 have the formats 1, 2, 3, 3, 4 and 5.
+// The conversions between record formats. Releases 0.1 to 0.7 have the formats 1, 2, 3, 3, 4, 5 and 6.
 namespace clustermap::module {
 
 // Fails for a migration down to a format before abi::kOldestRollbackFormat.

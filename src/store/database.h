@@ -22,6 +22,8 @@ inline constexpr uint32_t kGapFormatVersion = 1001;
 inline constexpr uint32_t kNeedsRollbackFormatVersion = 1002;
 // Replaces it in a store whose map has a generation, so that release 0.5 refuses the store after the finalization.
 inline constexpr uint32_t kGenerationFormatVersion = 1003;
+// Replaces that while the records have format 6, so that release 0.6 refuses the store after the finalization of 0.7.
+inline constexpr uint32_t kRecordFormat6Version = 1004;
 inline constexpr const char* kFormatVersionKey = "format_version";
 // Starts the keys of the ResultArchive. They are in Table::kState, because release 0.4 opens no store with another
 // table.

@@ -177,8 +177,8 @@ void DiskDatabase::sync_writes(UnsyncedWork work) {
   } else {
     sync_store();
     recorder_->record_progress(update);
-    if (find_row(Table::kState, kFormatVersionKey) == encode_number(kGenerationFormatVersion))
-      recorder_->switch_to_journal();
+    const auto format_version = find_row(Table::kState, kFormatVersionKey);
+    if (format_version && decode_number(*format_version) >= kGenerationFormatVersion) recorder_->switch_to_journal();
   }
   if (!update.sync_position.empty()) directory_.write_memory_position(update.sync_position);
   tables_->set_first_retained_block(work.first_retained_block);

@@ -215,7 +215,7 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
 
   const auto version = find_row(Table::kState, kFormatVersionKey);
   constexpr std::array kReadableVersions{kFormatVersion, kGapFormatVersion, kNeedsRollbackFormatVersion,
-                                         kGenerationFormatVersion};
+                                         kGenerationFormatVersion, kRecordFormat6Version};
   if (version && std::ranges::count(kReadableVersions, decode_number(*version)) == 0) {
     throw std::runtime_error(fmt::format("{} has store format version {}, which a later release has written",
                                          directory.string(), decode_number(*version)));

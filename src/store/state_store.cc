@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/generation.h"
+#include "base/record_format.h"
 #include "protocol/quarantine.h"
 #include "store/rewind.h"
 
@@ -129,9 +130,10 @@ void StateStore::write_state() {
                     unsealed_writes_.substr(stored_unsealed_bytes_));
     stored_unsealed_bytes_ = unsealed_writes_.size();
   }
-  const uint64_t format_version = has_generation(sealed_.records) ? kGenerationFormatVersion
-                                  : history_.has_gaps()           ? kGapFormatVersion
-                                                                  : kFormatVersion;
+  const uint64_t format_version = has_record_format_6(sealed_.records) ? kRecordFormat6Version
+                                  : has_generation(sealed_.records)    ? kGenerationFormatVersion
+                                  : history_.has_gaps()                ? kGapFormatVersion
+                                                                       : kFormatVersion;
   if (std::exchange(stored_format_version_, format_version) != format_version)
     buffer_.put_row(Table::kState, kFormatVersionKey, encode_number(format_version));
   buffer_.put_row(Table::kState, kStateKey, state_.SerializeAsString());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/generation.h"
+#include "base/record_format.h"
 #include "protocol/quarantine.h"
 #include "records/sha256.h"
 
@@ -116,7 +117,8 @@ Status check_request(const pb::TransferRequest& request, const History& history)
 
 // `has_earlier_state` says that an earlier chunk of the same snapshot has had the state.
 Status check_chunk_format(const pb::TransferChunk& chunk, bool has_earlier_state) {
-  if (chunk.format_version() != kFormatVersion && chunk.format_version() != kGenerationFormatVersion) {
+  if (chunk.format_version() != kFormatVersion && chunk.format_version() != kGenerationFormatVersion &&
+      chunk.format_version() != kRecordFormat6Version) {
     return Error{ErrorCode::kUnsupportedVersion, fmt::format("the snapshot has store format version {}, expected {}",
                                                              chunk.format_version(), kFormatVersion)};
   }
@@ -203,6 +205,7 @@ Result<pb::TransferChunk> TransferSender::finish_chunk(const pb::TransferRequest
     first_required_rows_.reset();
     StateSnapshot snapshot = store.take_snapshot();
     if (has_generation(snapshot.sealed.records)) chunk.set_format_version(kGenerationFormatVersion);
+    if (has_record_format_6(snapshot.sealed.records)) chunk.set_format_version(kRecordFormat6Version);
     for (pb::SeriesRange& range : *snapshot.state.mutable_series()) range.clear_earlier_rows();
     snapshot.state.clear_next_archive_digest();
     snapshot_id_ = request.request_number();

@@ -12,7 +12,7 @@ from clustermap.errors import (
     UnknownOutcomeError,
 )
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
 __all__ = [
     "BarrierTimeoutError",
     "Client",

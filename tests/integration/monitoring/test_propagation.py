@@ -87,7 +87,7 @@ def test_an_agent_that_is_mostly_paused_shows_through_a_rack_relay(cluster):
 
         wait_until(are_agents_current, "current agents")
         agents = get_agents(cluster)
-        assert agents["prompt"]["relay"].startswith("member-") and agents["prompt"]["release"].startswith("0.6.")
+        assert agents["prompt"]["relay"].startswith("member-") and agents["prompt"]["release"].startswith("0.7.")
         assert (agents["absent"]["state"], agents["absent"]["epoch"]) == ("disconnected", None)
         wait_until(lambda: get_propagation(cluster)["current_count"] == 3, "three current subscribers")
         slowest = get_propagation(cluster)["slowest"]

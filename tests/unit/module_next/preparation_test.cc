@@ -151,7 +151,7 @@ TEST_F(PreparationTest, DamageBeforeOrAfterTheStepsHasTheOutcomeOfAnUnpreparedAc
       {{{"s/i/grant/1/vm-1", "a/client/vm-2"}}, "applied"},
       // The number of index entries stays the same.
       {{{"s/i/grant/1/vm-1", std::nullopt}, {"s/i/grant/1/stale", "a/client/stale"}}, "applied"},
-      {{{"s/x/format/6/stale", "a/client/stale"}, {"s/x/format/6/vm-1", std::nullopt}}, "applied"},
+      {{{"s/x/format/7/stale", "a/client/stale"}, {"s/x/format/7/vm-1", std::nullopt}}, "applied"},
       {{{"a/client/vm-1", std::nullopt}}, "applied"},
       {{{"a/client/vm-1", "text"}}, "fault"},
       {{{map::make_pool_key(3), std::nullopt}}, "fault"},
@@ -175,8 +175,8 @@ TEST_F(PreparationTest, UnmarkedActivationIgnoresAPreparationThatHasMissedComman
   apply_command(make_command(make_grant(kClientCount, json::object()).dump()), pb::Command::NONE);
   apply_command(make_command(R"({"type":"client.revoke","name":"vm-1"})"), pb::Command::NONE);
   EXPECT_EQ(describe_result(activate_module(pb::Command::NONE)), "applied");
-  EXPECT_TRUE(map.records.find_record(fmt::format("s/x/format/6/vm-{}", kClientCount)));
-  EXPECT_FALSE(map.records.find_record("s/x/format/6/vm-1"));
+  EXPECT_TRUE(map.records.find_record(fmt::format("s/x/format/7/vm-{}", kClientCount)));
+  EXPECT_FALSE(map.records.find_record("s/x/format/7/vm-1"));
 }
 
 TEST_F(PreparationTest, LeavesTheReservesOfTheBudgetToFences) {
