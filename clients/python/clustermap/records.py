@@ -65,6 +65,10 @@ def _get_down_reason(index: int) -> object:
     return names[index] if index < len(names) else "unknown"
 
 
+def _read_epoch_ranges(table: Any, offset: int) -> tuple[tuple[int, int], ...]:
+    return tuple(struct.iter_unpack("<QQ", _read_bytes(table, offset, 16)))
+
+
 def _read_grants(table: Any, offset: int) -> dict[int, Access]:
     grants = struct.iter_unpack("<II", _read_bytes(table, offset, 8))
     return {pool_id: _ACCESS_BY_BITS[bits & 3] for pool_id, bits in grants if bits & 3}
@@ -118,6 +122,10 @@ class Daemon(Record):
     replaced_up_from_epoch: _UInt64 = 0
     site: _OptionalString = None
     stopped_boot_epoch: _UInt64 = 0
+    is_imported: _Bool = False
+    attached_epoch: _UInt64 = 0
+    earlier_ranges: Annotated[tuple[tuple[int, int], ...], _read_epoch_ranges] = ()
+    disk_lost_epoch: _UInt64 = 0
 
 
 @dataclass(frozen=True)
