@@ -20,6 +20,7 @@ struct EpochState {
   // Set if the map is filtered. `sections` is then kFilteredSections, so code that does not know the interest takes the
   // access section for missing, and never a record that was not fetched for absent.
   InterestPtr interest{};
+  std::string proof{};  // See epoch_proof.h. Empty if the members or a forwarder supplied none.
 };
 
 SectionDigests get_published_digests(const RecordSet& records);
