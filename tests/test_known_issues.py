@@ -30,7 +30,7 @@ def list_python_issue_ids(file):
 
 def test_each_row_has_a_unique_id():
     issue_ids = [issue_id for issue_id, _ in read_rows()]
-    assert [issue_id for issue_id in issue_ids if not re.fullmatch(r"[KN]\d+", issue_id)] == []
+    assert [issue_id for issue_id in issue_ids if not re.fullmatch(r"[KNSART]\d+", issue_id)] == []
     assert len(set(issue_ids)) == len(issue_ids)
 
 

@@ -6,7 +6,8 @@
 namespace clustermap::compat {
 
 // The files in which release 0.5 records a member's progress, each after the store's sync. A member writes them until
-// its store has a generation, so that it can roll back to that release. Methods throw std::system_error.
+// its store has a generation, so that the earlier release that wrote them can still open it. Methods throw
+// std::system_error.
 class ProgressFiles {
  public:
   static constexpr std::string_view kPositionFileName = "progress.bin";

@@ -8,7 +8,7 @@
 // says nothing about either.
 namespace clustermap {
 
-// That of this program, such as "0.6.0".
+// That of this program, such as "0.7.0".
 std::string_view get_release();
 // An empty release precedes all others.
 bool is_earlier_release(const std::string& release, const std::string& other_release);
@@ -21,11 +21,13 @@ enum Capability : uint64_t {
   kDefersHistory = 1 << 3,
   kReadsCommandTraits = 1 << 4,
   kReportsHealth = 1 << 5,  // It sends and reads pb::MemberHealth.
+  kEnforcesRecordFormat6 = 1 << 6,
 };
 
 // A member refuses a peer that lacks one of these, so no other code tests them.
-inline constexpr uint64_t kRequiredCapabilities =
-    kForwardsIndirectMessages | kChecksOrderConditions | kChecksAdminTokens | kDefersHistory;
-inline constexpr uint64_t kOwnCapabilities = kRequiredCapabilities | kReportsHealth | kReadsCommandTraits;
+inline constexpr uint64_t kRequiredCapabilities = kForwardsIndirectMessages | kChecksOrderConditions |
+                                                  kChecksAdminTokens | kDefersHistory | kReadsCommandTraits |
+                                                  kReportsHealth;
+inline constexpr uint64_t kOwnCapabilities = kRequiredCapabilities | kEnforcesRecordFormat6;
 
 }  // namespace clustermap

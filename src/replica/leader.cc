@@ -4,7 +4,6 @@
 
 #include "base/encoding.h"
 #include "base/system_keys.h"
-#include "compat/command_traits.h"
 #include "protocol/activation_description.h"
 #include "replica/key_denial.h"
 
@@ -80,8 +79,7 @@ Status check_remaining_quorum(const Context& context, const pb::Command& command
 
 // A timestamp is an upper bound, so a fast clock in a bare majority would extend the lifetime of a secret.
 std::optional<pb::CommandError> check_token_lifetime(const Context& context, const pb::Command& command) {
-  if (!compat::get_command_traits(command).sets_token_lifetime() ||
-      !context.clock.is_disputed(context.core.get_configuration())) {
+  if (!command.traits().sets_token_lifetime() || !context.clock.is_disputed(context.core.get_configuration())) {
     return std::nullopt;
   }
   return make_error(ErrorCode::kUnavailable,

@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "base/generation.h"
 #include "base/revocation.h"
-#include "compat/member_release.h"
 #include "protocol/past_epoch.h"
 #include "protocol/release.h"
 #include "replica/sync_monitor.h"
@@ -82,11 +81,6 @@ void Node::advance_time(Duration elapsed_time) {
 void Node::handle_peer_message(MemberId sender_id, pb::PeerMessage message) {
   if (message.has_status()) {
     clock_.record_status(sender_id, message.status());
-    if ((message.status().capabilities() & kReportsHealth) == 0 && !storage_failure_) {
-      pb::PaxosMessage estimate;
-      *estimate.mutable_health() = compat::estimate_health(message.status());
-      core_->handle_message(sender_id, std::move(estimate));
-    }
     members_.record_status(sender_id, std::move(*message.mutable_status()), context_.now);
   }
   if (storage_failure_) return;
@@ -263,8 +257,6 @@ void Node::send_messages(std::vector<paxos::OutgoingMessage>& messages) {
   // Connections are written in the order of their first message, so the members that wait for a reply come first.
   forwarder_.deliver_replies();
   for (paxos::OutgoingMessage& outgoing : std::exchange(messages, {})) {
-    const uint64_t capabilities = members_.get_status(outgoing.receiver_id).capabilities();
-    if (outgoing.message.has_health() && (capabilities & kReportsHealth) == 0) continue;
     pb::PeerMessage message;
     *message.mutable_paxos() = std::move(outgoing.message);
     segment_assembler_.add_request(message, context_.now);

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "base/generation.h"
-#include "compat/member_release.h"
 #include "protocol/release.h"
 #include "replica/node.h"
 
@@ -73,7 +72,6 @@ pb::MemberStatus Node::make_member_status() const {
   status.set_key_sha256(host_.get_key_sha256());
   status.set_lacks_request_ids(lacks_request_ids());
   status.set_syncs_during_download(snapshots_.is_receiving() && syncs_.has_synced_recently());
-  compat::add_sync_duration(status, core_->get_health(options_.member_id));
   status.set_is_listening(core_->is_listening());
   status.set_executes_commands(publication_.has_log_quorum());
   if (storage_failure_ || role == paxos::State::kHalted) {

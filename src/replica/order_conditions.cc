@@ -2,14 +2,13 @@
 
 #include <fmt/core.h>
 
-#include "compat/command_traits.h"
 #include "replica/context.h"
 
 namespace clustermap::replica {
 
 void OrderConditions::track_command(const pb::Command& command, uint64_t command_index) {
   if (conflict_index_ && (command.kind() == pb::Command::REPAIR || command.kind() == pb::Command::ACTIVATE_MODULE ||
-                          compat::get_command_traits(command).may_vacate_scope())) {
+                          command.traits().may_vacate_scope())) {
     conflict_index_ = command_index;
   }
 }

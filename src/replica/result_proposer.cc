@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "compat/command_traits.h"
-
 namespace clustermap::replica {
 namespace {
 
@@ -19,7 +17,7 @@ constexpr Duration kMaxSealDelay = std::chrono::milliseconds(25);
 }  // namespace
 
 bool needs_exact_epoch(const pb::Commands& entry, const pb::Command& command) {
-  return entry.single_epoch() || compat::get_command_traits(command).needs_exact_epoch();
+  return entry.single_epoch() || command.traits().needs_exact_epoch();
 }
 
 ResultProposer::ResultProposer(const Context& context, std::optional<Misprediction> misprediction)

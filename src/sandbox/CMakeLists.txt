@@ -1,6 +1,6 @@
 include(${PROJECT_SOURCE_DIR}/cmake/wasm.cmake)
 
-add_clustermap_library(sandbox USES compat map worker_client INCLUDES module
+add_clustermap_library(sandbox USES map worker_client INCLUDES module
                        LINKS absl::btree absl::flat_hash_map PkgConfig::seccomp ${WABT_LIBRARY})
 
 file(GLOB_RECURSE map_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/base/*.cc ${PROJECT_SOURCE_DIR}/src/map/*.cc)

@@ -50,12 +50,13 @@ Result<std::unique_ptr<Engine>> load_interpreter(std::string_view wasm);
 
 struct ModuleDescription {
   const HostInterface* interface = kHostInterfaces.data();
+  bool has_unknown_interface = false;
   uint32_t record_format = abi::kFirstRecordFormat;
   std::unordered_map<uint32_t, std::string> function_names;  // By function index.
 
-  // True for the module of release 0.4 or earlier, which this release does not run. An activation still converts its
+  // True for the module of release 0.5 or earlier, which this release does not run. An activation still converts its
   // records, because that runs only the incoming module.
-  bool is_retired() const { return interface->import_module != abi::kImportModule && record_format < 4; }
+  bool is_retired() const { return has_unknown_interface && record_format < abi::kOldestRollbackFormat; }
 };
 
 ModuleDescription read_module_description(std::string_view wasm);

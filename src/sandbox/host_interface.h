@@ -20,8 +20,7 @@ struct HostInterface {
 };
 
 // journal/fuel.md derives the prices.
-inline constexpr std::array<HostInterface, 2> kHostInterfaces = {{
-    {"host_v3", abi::Channel::kPreconditions, 8, 100, 200, 400},
+inline constexpr std::array<HostInterface, 1> kHostInterfaces = {{
     {abi::kImportModule, abi::Channel::kTraits, 8, 100, 200, 400},
 }};
 

@@ -204,7 +204,9 @@ class Interpreter final : public Engine {
 
 struct DescriptionReader final : wabt::BinaryReaderNop {
   wabt::Result OnImport(wabt::Index, wabt::ExternalKind, std::string_view module_name, std::string_view) override {
-    if (const HostInterface* interface = find_host_interface(module_name)) description.interface = interface;
+    const HostInterface* interface = find_host_interface(module_name);
+    if (interface != nullptr) description.interface = interface;
+    description.has_unknown_interface |= interface == nullptr;
     return wabt::Result::Ok;
   }
 

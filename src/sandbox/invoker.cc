@@ -6,7 +6,6 @@
 
 #include "base/generation.h"
 #include "base/leader_priority.h"
-#include "compat/checkpoint_start.h"
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/placement_inputs.h"
@@ -178,9 +177,7 @@ Outcome Invoker::run_invocation(SpeculativeRecords& records, const pb::Invocatio
       case pb::Command::ADD_MEMBER:
         return write_member(records, invocation);
       case pb::Command::UPDATE_MEMBER:
-        // A member of release 0.5 must compute the same result, and knows only `body`.
-        return records.find_record(kGenerationKeys[0]) ? update_member(records, invocation)
-                                                       : write_member(records, invocation);
+        return update_member(records, invocation);
       case pb::Command::BOOTSTRAP:
       case pb::Command::REMOVE_MEMBER:
       case pb::Command::REPAIR:
@@ -233,7 +230,6 @@ Outcome Invoker::run_active_module(const SpeculativeRecords& records, const pb::
     host.take_writes(*result.mutable_writes());
   if (operation == abi::Operation::kAdmit) return result;
   const Status status = check_budget(records, result.writes(), count_reserves(invocation.command(), result));
-  if (status) compat::raise_checkpoint_start(invocation, *result.mutable_writes());
   if (status) return result;
   Outcome rejection = make_error_result(Outcome::CONFLICT, status.error());
   rejection.set_fuel_used(result.fuel_used());

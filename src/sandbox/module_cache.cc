@@ -35,8 +35,8 @@ Result<std::shared_ptr<LoadedModule>> ModuleCache::load_active_module(const Reco
   auto module = load_module(*hash, get_wasm);
   if (module ? !(*module)->is_retired() : !read_module_description(get_wasm()).is_retired()) return module;
   return Error{ErrorCode::kUnsupportedModule,
-               "the active module is that of release 0.4 or earlier; the members convert its records as soon as all of "
-               "them and all relays run this release, or else finalize release 0.5 with its own programs"};
+               "the active module is that of release 0.5 or earlier; the members convert its records as soon as all of "
+               "them and all relays run this release, or else finalize release 0.6 with its own programs"};
 }
 
 }  // namespace clustermap::sandbox

@@ -141,11 +141,7 @@ class NativeEngine final : public Engine {
 
 Result<std::unique_ptr<Engine>> load_native_engine(std::string_view contents) try {
   SharedObject shared_object(contents);
-  const void* symbol = nullptr;
-  for (const char* name : {CLUSTERMAP_NATIVE_MODULE_SYMBOL, CLUSTERMAP_PREVIOUS_NATIVE_MODULE_SYMBOL}) {
-    if (symbol == nullptr) symbol = shared_object.find_symbol(name);
-  }
-  const auto* module = static_cast<const NativeModule*>(symbol);
+  const auto* module = static_cast<const NativeModule*>(shared_object.find_symbol(CLUSTERMAP_NATIVE_MODULE_SYMBOL));
   if (module == nullptr)
     return Error{ErrorCode::kUnsupportedModule, std::string("cannot load the shared object: ") + dlerror()};
   return {std::make_unique<NativeEngine>(std::move(shared_object), *module)};

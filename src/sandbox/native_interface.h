@@ -5,9 +5,8 @@
 
 // The binary interface of a module's shared object, in C. A member loads shared objects that the previous release
 // built, so any change needs a new symbol name. So does a new host interface, or an earlier binary would run the module
-// without it. The previous version has the same structures.
+// without it.
 #define CLUSTERMAP_NATIVE_MODULE_SYMBOL "clustermap_native_module_v4"
-#define CLUSTERMAP_PREVIOUS_NATIVE_MODULE_SYMBOL "clustermap_native_module_v3"
 
 // The imports of module/abi.h.
 enum HostCall {

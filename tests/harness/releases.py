@@ -1,15 +1,20 @@
-"""The programs of the previous release, which scripts/build-release makes."""
-
-import os
-from pathlib import Path
+"""The programs of earlier releases, which scripts/build-release makes."""
 
 import pytest
 
-RELEASE_DIRECTORY = Path(os.environ.get("CLUSTERMAP_RELEASE_DIRECTORY", "")).absolute()
+from harness import REPOSITORY_DIRECTORY
+
+# Release 0.6, from which members and relays upgrade.
+PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_DIRECTORY / "build/releases/fc0aa6b60c5c/build/release"
+PREVIOUS_PROGRAM = str(PREVIOUS_RELEASE_DIRECTORY / "bin/clustermapd")
+PREVIOUS_DRIVER = PREVIOUS_RELEASE_DIRECTORY / "bin/client-driver"
+PREVIOUS_CLUSTERMAPCTL = PREVIOUS_RELEASE_DIRECTORY / "bin/clustermapctl"
+
+# Release 0.5, the oldest whose agents and libraries are served.
+RELEASE_DIRECTORY = REPOSITORY_DIRECTORY / "build/releases/f3c43af18c7a/build/release"
 OLD_PROGRAM = str(RELEASE_DIRECTORY / "bin/clustermapd")
 OLD_DRIVER = RELEASE_DIRECTORY / "bin/client-driver"
-OLD_CLUSTERMAPCTL = RELEASE_DIRECTORY / "bin/clustermapctl"
 
 requires_release = pytest.mark.skipif(
-    "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)"
+    not (PREVIOUS_RELEASE_DIRECTORY.exists() and RELEASE_DIRECTORY.exists()), reason="run scripts/build-release"
 )

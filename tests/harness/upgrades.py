@@ -29,7 +29,7 @@ def recover_admin_token(member: Member) -> None:
 
 
 def wait_for_conversion(member: Member) -> None:
-    """Waits until the members have replaced the module of release 0.4 or earlier."""
+    """Waits until the members have replaced the module of release 0.5 or earlier."""
     wait_until(lambda: member.get("/v1/pools?consistency=linearizable").status == 200, "the conversion of the records")
 
 

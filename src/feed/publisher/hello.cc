@@ -10,7 +10,8 @@
 namespace clustermap::feed {
 namespace {
 
-constexpr const char* kOldestForwarderRelease = "0.5.0";
+constexpr const char* kOldestAgentRelease = "0.5.0";
+constexpr const char* kOldestRelayRelease = "0.6.0";
 
 Status check_fields(const pb::SubscriberHello& hello, const std::string& cluster_id) {
   if (hello.protocol_version() != kSubscriberProtocolVersion) {
@@ -21,10 +22,11 @@ Status check_fields(const pb::SubscriberHello& hello, const std::string& cluster
     return Error{ErrorCode::kMalformed, "the hello has none of daemon_id, client_name, agent_host and relay_name"};
   }
   const bool is_forwarder = hello.has_agent_host() || hello.has_relay_name();
-  if (is_forwarder && !hello.release().empty() && is_earlier_release(hello.release(), kOldestForwarderRelease)) {
+  const char* oldest_release = hello.has_agent_host() ? kOldestAgentRelease : kOldestRelayRelease;
+  if (is_forwarder && !hello.release().empty() && is_earlier_release(hello.release(), oldest_release)) {
     return Error{ErrorCode::kUnsupportedVersion,
-                 fmt::format("an agent or a relay of release {:.32} is not supported; upgrade it to {} or later",
-                             hello.release(), kOldestForwarderRelease)};
+                 fmt::format("{} of release {:.32} is not supported; upgrade it to {} or later",
+                             hello.has_agent_host() ? "an agent" : "a relay", hello.release(), oldest_release)};
   }
   if (hello.is_filtered() && !hello.has_agent_host()) {
     return Error{ErrorCode::kForbidden, "only an agent may set is_filtered"};

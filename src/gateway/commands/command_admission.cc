@@ -5,7 +5,6 @@
 #include "base/backoff.h"
 #include "base/check.h"
 #include "base/section.h"
-#include "compat/command_traits.h"
 #include "map/capacity_thresholds.h"
 #include "map/placement_inputs.h"
 #include "module/abi.h"
@@ -246,11 +245,6 @@ Effect CommandAdmission::handle_recorded_result(const pb::CommandResult* result)
   // The hash is empty in a cancellation, and shortened in a trimmed result.
   if (to_view(compute_sha256({command_.body()})).starts_with(result->body_sha256())) {
     *outcome.answer.mutable_result() = *result;
-    if (!options_.has_generation && !result->has_error() && compat::may_contain_revocation(command_.body())) {
-      *outcome.answer.mutable_unknown() = make_command_error(
-          {ErrorCode::kTimeout,
-           "the command is in effect, but this member cannot confirm that a majority has written it to tokens.bin"});
-    }
   } else {
     // No copy of this command can be applied under that id.
     submission_count_ = 0;

@@ -61,8 +61,6 @@ class CommandAdmission {
     bool is_preview = false;    // Commit nothing.
     bool is_current = false;    // A read barrier has passed since the request arrived.
     bool may_be_retry = false;  // The caller chose the request id.
-    // Before the first generation, only the answer to a submission shows that a revocation is in a majority's files.
-    bool has_generation = true;
   };
 
   // No attempt but the first kMinAttemptCount starts later than this after the request.

@@ -5,7 +5,6 @@
 #include "balancer/balancer.h"
 #include "balancer/pg_count_advice.h"
 #include "balancer/reweight_plan.h"
-#include "compat/usage_estimate.h"
 #include "gateway/routes/routes.h"
 #include "map/capacity_thresholds.h"
 #include "module/indexes.h"
@@ -98,14 +97,9 @@ Json describe_plan(const std::vector<balancer::PgCountAdvice>& pools) {
   return {{"pools", std::move(items)}};
 }
 
-balancer::Usage decode_usage(const RecordReader& records, pb::ControllerAnswer& answer) {
+balancer::Usage decode_usage(const RecordReader& records, const pb::ControllerAnswer& answer) {
   std::map<std::string_view, PoolId> pool_ids;
-  std::map<std::string_view, compat::PoolShape> pool_shapes;
-  for (const fb::Pool* pool : balancer::list_pools(records)) {
-    pool_ids[map::to_view(pool->name())] = pool->id();
-    pool_shapes[map::to_view(pool->name())] = {pool->pg_count(), pool->size(), pool->erasure_k()};
-  }
-  compat::add_usage_estimate(pool_shapes, answer);
+  for (const fb::Pool* pool : balancer::list_pools(records)) pool_ids[map::to_view(pool->name())] = pool->id();
   balancer::Usage usage{balancer::compute_max_ratio(map::read_capacity_thresholds(records).move_limit_percent)};
   for (const pb::DaemonUsage& daemon : answer.daemons()) {
     usage.daemons[daemon.id()] = {static_cast<double>(daemon.projected_bytes()),

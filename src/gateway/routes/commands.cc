@@ -2,7 +2,6 @@
 #include <absl/random/random.h>
 #include <fmt/core.h>
 
-#include "base/generation.h"
 #include "gateway/commands/command_admission.h"
 #include "gateway/commands/feature_check.h"
 #include "gateway/routes/routes.h"
@@ -73,8 +72,7 @@ class AdmissionDriver : public std::enable_shared_from_this<AdmissionDriver> {
         is_preview_(get_boolean(exchange_->parameters, "dry_run")),
         admission_({.is_preview = is_preview_,
                     .is_current = !exchange_->is_stale,
-                    .may_be_retry = exchange_->has_idempotency_key,
-                    .has_generation = has_generation(services.replica.get_state().records)},
+                    .may_be_retry = exchange_->has_idempotency_key},
                    net::Clock::now()) {}
 
   void start_admission() {

@@ -109,8 +109,6 @@ std::string format_page(const pb::ControllerAnswer& answer) {
 
 Status check_answer(const Result<pb::ControllerAnswer>& answer) {
   if (!answer) return answer.error();
-  if (!answer->has_pg_page())
-    return Error{ErrorCode::kFailedPrecondition, "the leader runs release 0.5, which lists no PGs; upgrade it"};
   if (answer->pg_page().exceeds_pg_limit())
     return Error{ErrorCode::kLimitExceeded, "the pools have more than 2,097,152 PGs, so the leader examines none"};
   return {};

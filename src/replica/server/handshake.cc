@@ -78,8 +78,6 @@ void HandshakeListener::handle_hello(std::list<Handshake>::iterator handshake, s
   if (hello.role() == pb::ROLE_REPLICA && !is_local) {
     pb::PeerMessage message;
     *message.mutable_hello_refusal() = error;
-    if (status.error().code == ErrorCode::kRevoked)
-      message.set_refusal_recorded_index(check_peer_(connection.get_peer()).recorded_index);
     connection.send_message(message);
   } else {
     pb::ReplicaEvent event;

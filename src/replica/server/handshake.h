@@ -12,12 +12,8 @@ namespace clustermap::replica {
 // Returns 0 unless `certificate_name` is "member-ID".
 MemberId parse_member_name(std::string_view certificate_name);
 
-struct PeerVerdict : Status {
-  uint64_t recorded_index = 0;  // For `refusal_recorded_index`.
-};
-
 // Returns `revoked` for a certificate that may no longer connect.
-using PeerCheck = std::function<PeerVerdict(const net::PeerIdentity& peer)>;
+using PeerCheck = std::function<Status(const net::PeerIdentity& peer)>;
 
 // Listens for other replicas on the peer port and for this member's roles on the local socket, and checks the Hello and
 // the certificate of each connection.

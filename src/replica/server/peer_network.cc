@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "compat/member_release.h"
 #include "protocol/framing.h"
 #include "protocol/hello.h"
 #include "protocol/release.h"
@@ -149,21 +148,20 @@ void PeerNetwork::handle_frame(MemberId peer_id, pb::GenerationStamp& stamp, std
     close_revoked_connections();
   } else {
     if (message.has_generation_stamp()) stamp = message.generation_stamp();
-    if (message.has_status()) check_capabilities(peer_id, *message.mutable_status());
+    if (message.has_status()) check_capabilities(peer_id, message.status());
     if (peers_[peer_id].lacks_capabilities || !guard_.admit_message(peer_id, stamp, message)) return;
     announce_stamp();
     handlers_.on_message(peer_id, std::move(message));
   }
 }
 
-void PeerNetwork::check_capabilities(MemberId peer_id, pb::MemberStatus& status) {
-  compat::add_undeclared_release(status);
+void PeerNetwork::check_capabilities(MemberId peer_id, const pb::MemberStatus& status) {
   const char* refusal = nullptr;
   if ((status.capabilities() & kRequiredCapabilities) != kRequiredCapabilities) {
-    refusal = "it runs release 0.4 or earlier, and this member needs 0.5 or later";
-  } else if (!guard_.get_stamp().generation().empty() && (status.capabilities() & kReadsCommandTraits) == 0) {
+    refusal = "it runs release 0.5 or earlier, and this member needs 0.6 or later";
+  } else if ((status.capabilities() & kEnforcesRecordFormat6) == 0 && handlers_.is_finalized()) {
     // It could follow the log past the finalization, and would then vote and lead without the new rules.
-    refusal = "it runs release 0.5, and the finalized cluster needs 0.6 or later";
+    refusal = "it runs release 0.6, and the finalized cluster needs 0.7 or later";
   }
   peers_[peer_id].lacks_capabilities = refusal != nullptr;
   if (refusal == nullptr) return;

@@ -18,6 +18,8 @@ class PeerNetwork {
     // The last open connection with that peer has closed.
     std::function<void(MemberId peer_id)> on_disconnection;
     PeerCheck check_peer;
+    // Whether the cluster runs under the rules of release 0.7.
+    std::function<bool()> is_finalized;
   };
 
   PeerNetwork(net::EventLoop& loop, net::TlsContext& tls_context, const NodeConfig& config, GenerationGuard& guard,
@@ -57,8 +59,8 @@ class PeerNetwork {
   void handle_disconnection(MemberId peer_id);
   void close_outbound(MemberId peer_id, const std::string& reason, net::Clock::duration retry_delay);
   void close_inbound(MemberId peer_id);
-  // Completes `status`, and disconnects a peer that lacks one of kRequiredCapabilities.
-  void check_capabilities(MemberId peer_id, pb::MemberStatus& status);
+  // Disconnects a peer that lacks one of kRequiredCapabilities.
+  void check_capabilities(MemberId peer_id, const pb::MemberStatus& status);
   void send_stamp(net::Connection& connection) const;
   // `stamp` is that of the frame's connection.
   void handle_frame(MemberId peer_id, pb::GenerationStamp& stamp, std::string_view payload);

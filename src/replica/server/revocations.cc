@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/revocation.h"
-#include "compat/token_file.h"
 #include "os/files.h"
 #include "paxos/configuration.h"
 #include "replica/server/handshake.h"
@@ -57,7 +56,7 @@ Revocations::Revocations(net::EventLoop& loop, const NodeConfig& config, net::Tl
       recorded_revocations_(copy_revocations(node.get_store().get_installed_records())),
       writer_thread_(loop) {}
 
-Status Revocations::check_identity(const net::PeerIdentity& peer) const {
+Status Revocations::check_peer(const net::PeerIdentity& peer) const {
   const store::StateStore& store = node_.get_store();
   if (const MemberId id = parse_member_name(peer.name); id != 0) {
     // The removal of a member may need its vote until the new configuration is chosen.
@@ -70,32 +69,29 @@ Status Revocations::check_identity(const net::PeerIdentity& peer) const {
   return tls_context_.check_peer(peer, &store.get_installed_reader());
 }
 
-void Revocations::record_revocations(CommandIndex min_command_index) {
+void Revocations::record_revocations() {
   const CommandIndex installed_index = node_.get_store().get_state().installed_command_index();
-  const bool is_current =
-      checked_index_ == installed_index && recorded_index_ >= std::min(min_command_index, installed_index);
-  if (!node_.has_quorum() || is_current || std::exchange(is_recording_, true)) return;
+  if (!node_.has_quorum() || checked_index_ == installed_index || std::exchange(is_recording_, true)) return;
   const RecordSet records = node_.get_store().get_installed_records();
   writer_thread_.run_task(
-      [=, this, directory = config_.file.parent_path()]() -> Result<CommandIndex> {
+      [=, this, directory = config_.file.parent_path()]() -> Status {
         try {
           const RecordSet revocations = copy_revocations(records);
           write_revocations(directory, revocations, recorded_revocations_);
           recorded_revocations_ = revocations;
-          return compat::write_token_file(directory, records, installed_index, min_command_index);
+          return {};
         } catch (const std::system_error& error) {
           return Error{ErrorCode::kUnknown, error.what()};
         }
       },
-      [=, this](const Result<CommandIndex>& recorded_index) {
+      [=, this](const Status& status) {
         is_recording_ = false;
-        if (!recorded_index) {
-          if (std::exchange(write_error_, recorded_index.error().message).empty())
+        if (!status) {
+          if (std::exchange(write_error_, status.error().message).empty())
             spdlog::error("revocations_not_recorded error={}", write_error_);
           return;
         }
         write_error_.clear();
-        recorded_index_ = *recorded_index;
         checked_index_ = installed_index;
       });
 }

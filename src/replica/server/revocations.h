@@ -13,23 +13,19 @@ class Revocations {
   Revocations(net::EventLoop& loop, const NodeConfig& config, net::TlsContext& tls_context, const Node& node);
 
   // Returns `revoked` for a denied key and for a removed node.
-  PeerVerdict check_peer(const net::PeerIdentity& peer) const { return {check_identity(peer), get_recorded_index()}; }
-  Status check_own_certificate() const { return check_identity(net::PeerIdentity(tls_context_.get_own_identity())); }
+  Status check_peer(const net::PeerIdentity& peer) const;
+  Status check_own_certificate() const { return check_peer(net::PeerIdentity(tls_context_.get_own_identity())); }
   // Starts a thread that copies the revocations to a file beside config.toml, where a restore from an older backup
-  // finds them. `min_command_index` is for compat::write_token_file().
-  void record_revocations(CommandIndex min_command_index);
-  CommandIndex get_recorded_index() const { return recorded_index_; }
+  // finds them.
+  void record_revocations();
   // Empty unless the latest write has failed. Each call of record_revocations() repeats that write.
   const std::string& get_write_error() const { return write_error_; }
 
  private:
-  Status check_identity(const net::PeerIdentity& peer) const;
-
   const NodeConfig& config_;
   net::TlsContext& tls_context_;
   const Node& node_;
-  CommandIndex recorded_index_ = 0;
-  CommandIndex checked_index_ = 0;  // The files have the records as of this command.
+  CommandIndex checked_index_ = 0;  // The file has the records as of this command.
   RecordSet recorded_revocations_;  // Only `writer_thread_` uses it after the construction.
   bool is_recording_ = false;
   std::string write_error_;

@@ -97,11 +97,10 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
 }  // namespace
 
 RoleService::RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers,
-                         CommandSubmitter submit_commands, net::Callback on_node_input, net::Callback on_barrier_passed)
+                         net::Callback on_node_input, net::Callback on_barrier_passed)
     : member_id_(member_id),
       node_(node),
       peers_(peers),
-      submit_commands_(std::move(submit_commands)),
       on_node_input_(std::move(on_node_input)),
       on_barrier_passed_(std::move(on_barrier_passed)),
       // A message for a connection of an earlier process must reach nobody.
@@ -143,7 +142,7 @@ void RoleService::handle_request(SessionId id, RoleConnection& role_connection, 
     case Request::kRoutedMessage:
       return route_message(id, std::move(*request.mutable_routed_message()));
     case Request::kSubmit:
-      submit_commands_(std::move(*request.mutable_submit()), [this, id, tag](pb::ReplicaEvent::SubmitReply reply) {
+      node_.submit_commands(std::move(*request.mutable_submit()), [this, id, tag](pb::ReplicaEvent::SubmitReply reply) {
         pb::ReplicaEvent event;
         *event.mutable_submit_reply() = std::move(reply);
         send_reply(id, tag, std::move(event));

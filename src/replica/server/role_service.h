@@ -13,11 +13,8 @@ class RoleService {
  public:
   // `on_node_input` is called after each request that needs Node::flush_effects(), and `on_barrier_passed` before
   // the reply to a read barrier.
-  // Has the contract of Node::submit_commands().
-  using CommandSubmitter = std::function<void(pb::ReplicaRequest::Submit, SubmitHandler)>;
-
-  RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers,
-              CommandSubmitter submit_commands, net::Callback on_node_input, net::Callback on_barrier_passed);
+  RoleService(net::EventLoop& loop, MemberId member_id, Node& node, PeerNetwork& peers, net::Callback on_node_input,
+              net::Callback on_barrier_passed);
 
   void adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel, pb::ReplicaStatus status);
   void publish_status(pb::ReplicaStatus status);
@@ -62,7 +59,6 @@ class RoleService {
   MemberId member_id_;
   Node& node_;
   PeerNetwork& peers_;
-  CommandSubmitter submit_commands_;
   net::Callback on_node_input_;
   net::Callback on_barrier_passed_;
   std::map<SessionId, RoleConnection> role_connections_;

@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "base/generation.h"
+#include "base/record_format.h"
 #include "replica/server/member_files.h"
 #include "replica/server/start_permit.h"
 
@@ -40,8 +40,8 @@ Server::Server(const NodeConfig& config, NodeOptions options)
       worker_(loop_, config.module_directory, make_worker_handlers()),
       peers_(loop_, tls_context_, config, node_.get_generation_guard(), make_peer_handlers()),
       roles_(
-          loop_, config.member_id, node_, peers_, std::bind_front(&Server::submit_commands, this),
-          [this] { schedule_flush(); }, [this] { publish_status_if_reconfigured(); }),
+          loop_, config.member_id, node_, peers_, [this] { schedule_flush(); },
+          [this] { publish_status_if_reconfigured(); }),
       listener_(loop_, tls_context_, config, check_peer_, std::bind_front(&Server::adopt_channel, this)) {}
 
 Server::Exit Server::run_event_loop() {
@@ -97,7 +97,6 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
                 if (message.has_routed_message()) {
                   return roles_.deliver_routed_message(std::move(*message.mutable_routed_message()));
                 }
-                if (token_file_gate_.try_handle_message(sender_id, message)) return schedule_flush();
                 node_.handle_peer_message(sender_id, std::move(message));
                 // The reply leaves before the flush, which installs and seals the results that arrived with it.
                 node_.deliver_replies();
@@ -109,25 +108,15 @@ PeerNetwork::Handlers Server::make_peer_handlers() {
                 node_.handle_peer_disconnection(peer_id);
                 schedule_flush();
               },
-          .check_peer = check_peer_};
+          .check_peer = check_peer_,
+          // A member that catches up may have installed a finalization and not yet its rollback, so it needs a quorum.
+          .is_finalized =
+              [this] { return node_.has_quorum() && has_record_format_6(node_.get_store().get_installed_reader()); }};
 }
 
 void Server::adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel) {
   if (role == pb::ROLE_REPLICA) return peers_.adopt_channel(std::move(channel));
   roles_.adopt_channel(role, std::move(channel), get_status());
-}
-
-void Server::send_to_peer(MemberId peer_id, const pb::PeerMessage& message) {
-  if (!message.has_status() || !token_file_gate_.has_overdue_request()) return peers_.send_message(peer_id, message);
-  pb::PeerMessage copy = message;
-  copy.mutable_status()->clear_offered_module();
-  peers_.send_message(peer_id, copy);
-}
-
-void Server::submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply) {
-  if (!has_generation(node_.get_store().get_installed_reader()))
-    on_reply = token_file_gate_.delay_reply(submit, node_.get_slow_disk_margin(), std::move(on_reply));
-  node_.submit_commands(std::move(submit), std::move(on_reply));
 }
 
 void Server::handle_storage_failure(const std::exception_ptr& failure) {
@@ -173,10 +162,6 @@ void Server::flush_node() {
   peers_.announce_stamp();
   if (!is_start_permit_consumed_ && node_.get_store().get_installed_epoch() > 0) consume_start_permit();
   published_epoch_file_.drop_synced_deltas();
-  if (revocations_.get_recorded_index() < token_file_gate_.get_required_index() &&
-      revocations_.get_write_error().empty())
-    revocations_.record_revocations(token_file_gate_.get_required_index());
-  token_file_gate_.send_due_messages(node_.get_core().get_configuration(), revocations_.get_recorded_index());
   if (checked_access_version_ != node_.get_access_version()) close_revoked_connections();
   const bool expects_input = node_.has_open_submissions() || node_.has_unresolved_commands();
   poll_deadline_ = node_time_ + (expects_input ? busy_poll_time_ : Duration());
@@ -213,15 +198,13 @@ void Server::handle_tick() {
   schedule_flush();
   if (net::Clock::now() >= next_status_time_) {
     close_revoked_connections();  // For the local deny list.
-    revocations_.record_revocations(token_file_gate_.get_required_index());
+    revocations_.record_revocations();
     publish_status();
   }
   if (!shutdown_deadline_) return;
   const bool is_leader = node_.get_leader_id() == config_.member_id;
   const bool awaits_successor = is_transferring_ && (is_leader || node_.get_leader_id() == 0);
-  if ((!awaits_successor && !node_.has_open_submissions() && token_file_gate_.is_idle()) ||
-      net::Clock::now() >= *shutdown_deadline_)
-    loop_.stop();
+  if ((!awaits_successor && !node_.has_open_submissions()) || net::Clock::now() >= *shutdown_deadline_) loop_.stop();
 }
 
 bool Server::has_start_permit() {

@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "compat/token_file_gate.h"
 #include "replica/server/free_space_monitor.h"
 #include "replica/server/published_epoch_file.h"
 #include "replica/server/revocations.h"
@@ -30,7 +29,9 @@ class Server final : private Host {
   int64_t get_unix_time_ms() override { return net::get_unix_time_ms(); }
   std::string get_key_sha256() override { return tls_context_.get_own_identity().key_sha256; }
   bool has_start_permit() override;
-  void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override;
+  void send_to_peer(MemberId peer_id, const pb::PeerMessage& message) override {
+    peers_.send_message(peer_id, message);
+  }
   void flush_output() override { loop_.flush_connections(); }
   void read_history(const store::History& /*history*/, const HistoryReader& reader,
                     const net::Callback& on_done) override {
@@ -53,7 +54,6 @@ class Server final : private Host {
   PeerNetwork::Handlers make_peer_handlers();
   void add_read(HistoryThread& thread, const HistoryReader& reader, const net::Callback& on_done);
   void adopt_channel(pb::ProcessRole role, std::unique_ptr<Channel> channel);
-  void submit_commands(pb::ReplicaRequest::Submit submit, SubmitHandler on_reply);
   void handle_storage_failure(const std::exception_ptr& failure);
 
   // Flushes the Node once, after all input that is ready in this iteration of the event loop.
@@ -82,7 +82,6 @@ class Server final : private Host {
   const PeerCheck check_peer_ = std::bind_front(&Revocations::check_peer, &revocations_);
   WorkerClient worker_;
   PeerNetwork peers_;
-  compat::TokenFileGate token_file_gate_{config_.member_id, std::bind_front(&Server::send_to_peer, this)};
   RoleService roles_;
   PublishedEpochFile published_epoch_file_{loop_, config_, node_, roles_};
   FreeSpaceMonitor free_space_monitor_{loop_, config_};

@@ -288,7 +288,7 @@ def test_only_an_agent_may_ask_for_a_filtered_map(cluster):
 
 
 @requires_release
-def test_a_filtered_agent_works_with_the_library_the_relay_and_the_agent_of_release_0_5(cluster, host):
+def test_a_filtered_agent_works_with_the_library_and_the_agent_of_release_0_5(cluster, host):
     old_reader = attach_vm(host, "old", program=str(RELEASE_DIRECTORY / "bin/agent-reader"), queues_updates=True)
     reader = attach_vm(host, "new")
     wait_for_filter(host)
@@ -303,17 +303,6 @@ def test_a_filtered_agent_works_with_the_library_the_relay_and_the_agent_of_rele
         assert read_records(old_reader.wait_until_attached(), epoch) == expected_records
 
     check_readers("filtered")
-    relay = cluster.add_relay("old")
-    relay.start(OLD_PROGRAM)
-    wait_until(lambda: "map_received" in relay.log_file.read_text(), "the relay's map")
-    reader.wait_for_epoch(create_old_pool("listed"))
-    host.agent.stop()
-    host.agent.start()
-    wait_for_filter(host, is_filtered=False)
-    check_readers("whole")
-
-    cluster.apply_command({"type": "relay.remove", "name": "old"})
-    wait_for_filter(host)
     host.agent.stop()
     host.agent.start(OLD_PROGRAM)
     check_readers("downgraded")

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import os
 import re
 
 import pytest
@@ -13,7 +12,9 @@ from clustermapctl import bulk_import
 from clustermapctl.command_line import parse_command_line
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.releases import OLD_PROGRAM, requires_release
 from harness.tokens import create_token
+from harness.upgrades import wait_for_conversion
 
 # Fails without `force`.
 UNSAFE_COMMAND = {"type": "blocklist.add", "address": "10.0.0.0/8"}
@@ -546,12 +547,11 @@ def test_dry_run_of_several_requests_rejects_only_what_the_import_rejects(ctl, t
     ctl.run_command(f"import {path}")
 
 
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
-@pytest.mark.parametrize("is_finalized", [False, True])
-def test_import_that_release_0_5_has_begun_is_resumed(create_cluster, tmp_path, prefix, is_finalized):
+@requires_release
+def test_import_that_release_0_5_has_begun_is_resumed(create_cluster, tmp_path, prefix):
     cluster = create_cluster(member_count=1, start=False)
     member, ctl = cluster.members[0], Clustermapctl(cluster)
-    program, member.program = member.program, f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd"
+    program, member.program = member.program, OLD_PROGRAM
     cluster.start()
     commands = make_attributes(prefix, 3)
     ctl.run_command(f"import {write_commands(tmp_path, [*commands[:2], UNSAFE_COMMAND])} --batch-size 2", 4)
@@ -559,9 +559,7 @@ def test_import_that_release_0_5_has_begun_is_resumed(create_cluster, tmp_path, 
     assert "--request-id" in ctl.run_command(f"import {write_commands(tmp_path, commands[1:])}", 2).stderr
     member.kill()
     member.program = program
-    cluster.start()
-    if is_finalized:
-        ctl.run_command("upgrade finalize --yes")
+    wait_for_conversion(cluster.start())
     assert ctl.get_json(f"import {write_commands(tmp_path, commands)}")["resumed_count"] == 2
     assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
     # The first file is incomplete, and this one may be its edit.
@@ -569,16 +567,16 @@ def test_import_that_release_0_5_has_begun_is_resumed(create_cluster, tmp_path, 
     assert "--request-id" in ctl.run_command(f"import {path}", 2).stderr
     assert list_values(ctl, prefix) == ["later"] * 2 + ["imported"]
     path = write_commands(tmp_path, make_attributes(prefix, 3, "next"))
-    ctl.run_command(f"checkpoint close file:{path.name}", 0 if is_finalized else 7)
-    ctl.run_command(f"import {path}" if is_finalized else f"import {path} --request-id next")
+    ctl.run_command(f"checkpoint close file:{path.name}")
+    ctl.run_command(f"import {path}")
     assert list_values(ctl, prefix) == ["next"] * 3
 
 
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+@requires_release
 def test_edit_after_the_finalization_repeats_no_line_that_release_0_5_has_applied(create_cluster, tmp_path, prefix):
     cluster = create_cluster(member_count=1, start=False)
     member, ctl = cluster.members[0], Clustermapctl(cluster)
-    program, member.program = member.program, f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd"
+    program, member.program = member.program, OLD_PROGRAM
     cluster.start()
     # A file that completes its own import leaves the name free for the next one.
     path = write_commands(tmp_path, [*make_attributes(prefix, 1, "first"), UNSAFE_COMMAND])
@@ -590,16 +588,15 @@ def test_edit_after_the_finalization_repeats_no_line_that_release_0_5_has_applie
     overwrite_attributes(ctl, prefix, 2)
     member.kill()
     member.program = program
-    cluster.start()
-    ctl.run_command("upgrade finalize --yes")
+    wait_for_conversion(cluster.start())
     assert "--request-id" in ctl.run_command(f"import {write_commands(tmp_path, commands[1:])}", 2).stderr
     assert list_values(ctl, prefix) == ["later"] * 2
 
 
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+@requires_release
 def test_release_0_5_repeats_no_line_that_another_file_has_skipped(create_cluster, tmp_path, prefix):
     cluster = create_cluster(member_count=1, start=False)
-    cluster.members[0].program = f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd"
+    cluster.members[0].program = OLD_PROGRAM
     cluster.start()
     ctl, commands = Clustermapctl(cluster), make_attributes(prefix, 3)
     ctl.run_command(f"import {write_commands(tmp_path, [*commands[:2], UNSAFE_COMMAND])} --batch-size 2", 4)
@@ -611,12 +608,12 @@ def test_release_0_5_repeats_no_line_that_another_file_has_skipped(create_cluste
     assert list_values(ctl, prefix) == ["later"] * 3
 
 
-@pytest.mark.skipif("CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="needs the programs of release 0.5")
+@requires_release
 @pytest.mark.parametrize("is_finalized", [False, True])
 def test_renamed_file_repeats_no_line_that_release_0_5_has_applied(create_cluster, tmp_path, prefix, is_finalized):
     cluster = create_cluster(member_count=1, start=False)
     member, ctl = cluster.members[0], Clustermapctl(cluster)
-    program, member.program = member.program, f"{os.environ['CLUSTERMAP_RELEASE_DIRECTORY']}/bin/clustermapd"
+    program, member.program = member.program, OLD_PROGRAM
     cluster.start()
 
     def write_file(name, commands):
@@ -630,8 +627,7 @@ def test_renamed_file_repeats_no_line_that_release_0_5_has_applied(create_cluste
     if is_finalized:
         member.kill()
         member.program = program
-        cluster.start()
-        ctl.run_command("upgrade finalize --yes")
+        wait_for_conversion(cluster.start())
     for edited_commands in (commands[:3], commands[2:], commands[::-1]):
         assert "file:original" in ctl.run_command(f"import {write_file('edited', edited_commands)} --force", 2).stderr
     path = write_file("repeated", make_attributes(f"{prefix}-complete", 1))

@@ -15,7 +15,7 @@ from harness.replica_connection import (
     read_replica_status,
     wait_for_warning,
 )
-from harness.upgrades import start_first_store, switch_module
+from harness.upgrades import start_first_store, wait_for_conversion
 
 SHORT_LOG = {"replica": {"retained_log_bytes": 2000}}
 
@@ -121,30 +121,41 @@ def test_upgraded_member_replaces_an_unreadable_progress_file(create_cluster, tm
     cluster = create_cluster(OLD_PROGRAM, member_count=3)
     member = cluster.members[0]
     create_daemons(cluster, range(3))
-    member.kill()
+    cluster.kill_nodes()
+    for other in cluster.members[1:]:
+        other.start("clustermapd")
     member.program = "clustermapd"
     start_with_unreadable_file(member, member.directory / "progress.bin", tmp_path / "unreadable")
+    wait_for_conversion(member)
     check_member_is_complete(cluster, member, 3)
-    assert not (member.directory / "progress.bin").samefile(tmp_path / "unreadable")
+    wait_until(lambda: not (member.directory / "progress.bin").exists(), "the switch to the journal")
 
 
 @requires_release
-def test_member_keeps_the_progress_files_of_the_previous_release_until_the_finalization(create_cluster):
+def test_member_keeps_the_progress_files_of_release_0_5_until_the_finalization(create_cluster):
     cluster = create_cluster(OLD_PROGRAM, member_count=1)
     (member,) = cluster.members
 
-    def restart_member(program, daemon_id):
+    create_daemons(cluster, [0])
+    # A member that has never started blocks the finalization.
+    absent_member = cluster.create_member()
+    assert member.send_request("POST", "/v1/members", {"id": absent_member.id, "address": absent_member.address}).status
+
+    def restart_member(program):
         member.kill()
         log_offset = member.log_file.stat().st_size
         member.start(program)
-        create_daemons(cluster, [daemon_id])
+        wait_until(lambda: member.get("/readyz").status == 200, "the quorum")
         assert b"suspect=true" not in member.log_file.read_bytes()[log_offset:]
 
-    for daemon_id, program in enumerate(["clustermapd", OLD_PROGRAM, "clustermapd"]):
-        restart_member(program, daemon_id)
+    for program in ("clustermapd", OLD_PROGRAM, "clustermapd"):
+        restart_member(program)
     assert not (member.directory / "journal.bin").exists()
-    switch_module(member)
-    restart_member("clustermapd", 3)
+    wait_until(lambda: member.send_request("DELETE", f"/v1/members/{absent_member.id}").status == 200, "the removal")
+    cluster.members.remove(absent_member)
+    wait_for_conversion(member)
+    restart_member("clustermapd")
+    create_daemons(cluster, [1])
     names = {file.name for file in member.directory.iterdir()}
     assert "journal.bin" in names and not names & {"progress.bin", "epoch.bin", "counters.bin"}
 

@@ -7,7 +7,7 @@ import pytest
 
 from harness import wait_until
 from harness.poison import signal_apply_workers
-from harness.releases import OLD_PROGRAM, requires_release
+from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.replica_connection import ReplicaConnection, make_daemon_command, make_local_command
 from harness.tokens import create_token, hash_token
 from harness.upgrades import replace_program, transfer_leadership
@@ -30,7 +30,8 @@ def make_batches_and_mark_lost(member, batch_count):
         name = f"writer{index}"
         token = create_token(member.cluster, name, "admin")
         caller = {"principal": name.encode(), "credential": bytes.fromhex(hash_token(token))}
-        commands.append(make_local_command(json.dumps(body).encode(), is_priority=True, **caller))
+        traits = {"needs_exact_epoch": body is MARK_LOST}  # As the gateway's dry run declares.
+        commands.append(make_local_command(json.dumps(body).encode(), is_priority=True, traits=traits, **caller))
     return commands
 
 
@@ -56,7 +57,7 @@ def test_full_epoch_stores_no_earlier_lost_epoch(create_cluster):
 @requires_release
 @pytest.mark.parametrize("is_leader_upgraded", [False, True])
 def test_lost_epoch_in_a_mixed_cluster(create_cluster, is_leader_upgraded):
-    leader, member, _ = create_cluster(OLD_PROGRAM, member_count=3).members
+    leader, member, _ = create_cluster(PREVIOUS_PROGRAM, member_count=3).members
     replace_program(leader if is_leader_upgraded else member, "clustermapd")
     transfer_leadership(leader)
     result = mark_lost_after_batches(member, batch_count=2)
@@ -66,7 +67,7 @@ def test_lost_epoch_in_a_mixed_cluster(create_cluster, is_leader_upgraded):
 
 @requires_release
 def test_lost_epoch_after_a_failover_to_the_previous_release(create_cluster):
-    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=3)
     new_member, *old_members = cluster.members
     replace_program(new_member, "clustermapd")
     transfer_leadership(new_member)

@@ -9,7 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Host
-from harness.releases import OLD_PROGRAM
+from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.signed_hello import SignedConnection
 from harness.subscribers import boot_daemon, connect_daemon, create_daemon, expect_event, send_hello
 from harness.upgrades import transfer_leadership
@@ -87,13 +87,11 @@ def get_expired_origin_time():
     return read_clock() - 100 * 10**9
 
 
-@pytest.mark.parametrize("has_old_relay", [False, True])
+@pytest.mark.parametrize("has_old_relay", [False, pytest.param(True, marks=requires_release)])
 def test_report_that_waited_in_a_paused_agent_is_ignored(cluster, open_client, public_key, has_old_relay):
     create_daemon(cluster, 0, public_key=public_key)
     if has_old_relay:
-        if "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ:
-            pytest.skip("set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)")
-        cluster.add_relay("old").start(OLD_PROGRAM)
+        cluster.add_relay("old").start(PREVIOUS_PROGRAM)
 
     def list_session_relays():
         return [item.get("relay") for item in cluster.members[0].get("/v1/sessions").json["items"]]

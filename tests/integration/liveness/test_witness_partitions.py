@@ -12,7 +12,7 @@ from clustermap.peering import DaemonProcess
 from clustermap.subscriber import Credentials, Subscriber
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Agent, create_key_file
-from harness.releases import OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
+from harness.releases import OLD_PROGRAM, PREVIOUS_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.subscribers import create_daemon
 from harness.upgrades import replace_program, switch_module, transfer_leadership
 from harness.witnesses import wait_for_witnesses
@@ -227,7 +227,7 @@ def test_example_daemons_prove_the_failure_of_one_that_answers_the_service(creat
     cluster = create_cluster(member_count=1)
     member = cluster.members[0]
     if has_old_relay:
-        cluster.add_relay("old").start(OLD_PROGRAM)
+        cluster.add_relay("old").start(PREVIOUS_PROGRAM)
     with contextlib.ExitStack() as stack:
         processes = start_example_daemons(stack, cluster, BINARY_DIRECTORY / "example-daemon")
         wait_for_witnesses(member, 5)
@@ -241,20 +241,18 @@ def test_example_daemons_prove_the_failure_of_one_that_answers_the_service(creat
 
 
 @requires_release
-def test_reports_pass_agents_of_the_previous_release_before_and_after_the_finalization(create_cluster):
-    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+def test_reports_pass_agents_of_release_0_5_before_and_after_the_finalization(create_cluster):
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=3)
     leader = cluster.members[0]
     with contextlib.ExitStack() as stack:
         processes = start_example_daemons(stack, cluster, BINARY_DIRECTORY / "example-daemon", OLD_PROGRAM)
         replace_program(leader, "clustermapd")
         transfer_leadership(leader)
-        processes[4].kill()
+        wait_for_witnesses(leader, 5)
         report_until_down(leader, processes, 4)
-        assert exchange_line(processes[0], "witnesses") == ["probe"]
         for member in cluster.members[1:]:
             replace_program(member, "clustermapd")
         switch_module(leader)
-        wait_for_witnesses(leader, 4)
         report_until_down(leader, processes, 3)
         assert "reports_without_proof" not in {item["code"] for item in leader.get("/v1/health").json["warnings"]}
 

@@ -10,7 +10,7 @@ import pytest
 from clustermap.peering import DaemonProcess
 from clustermap.subscriber import Credentials, Subscriber
 from harness import wait_until
-from harness.releases import OLD_PROGRAM, requires_release
+from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.signed_hello import hash_name, send_relay_hello
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
 from harness.upgrades import finalize_upgrade, replace_program, transfer_leadership
@@ -96,7 +96,8 @@ def cut_link(observer, member):
 
 def start_releases(create_cluster, releases):
     """Returns the leader, the observer and another follower. `releases` has `old` or `new` for those and any others."""
-    cluster = create_cluster(OLD_PROGRAM if "old" in releases else "clustermapd", member_count=len(releases.split()))
+    program = PREVIOUS_PROGRAM if "old" in releases else "clustermapd"
+    cluster = create_cluster(program, member_count=len(releases.split()))
     for member, release in zip(cluster.members, releases.split()):
         if "old" in releases and release == "new":
             replace_program(member, "clustermapd")

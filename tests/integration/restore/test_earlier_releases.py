@@ -7,7 +7,7 @@ from harness.fixtures import extract_fixture, replace_cluster_id
 from harness.load import list_items
 from harness.releases import OLD_PROGRAM, requires_release
 from harness.restores import assume_hidden_boot, restore_cluster, run_restore, save_backup
-from harness.upgrades import contains_fields, replace_program, switch_module
+from harness.upgrades import contains_fields, replace_program, wait_for_conversion
 from integration.restore.support import FENCE, create_pool, list_values, write_cache
 
 ARCHIVES = ["backup-and-cache-v1", *(f"member-backup-and-cache-v{minor}" for minor in range(2, 6))]
@@ -78,7 +78,7 @@ def test_cache_from_after_the_finalization_restores_with_a_backup_from_before(cr
     (member,) = cluster.members
     backup_file = save_backup(cluster, tmp_path / "backup")
     replace_program(member, "clustermapd")
-    switch_module(member)
+    wait_for_conversion(member)
     create_pool(cluster, "later")
     grant = {"type": "client.grant", "name": "restricted", "pools": {"later": "rw"}, "sections": ["topology"]}
     cluster.apply_command(grant | {"public_keys": [create_key_file(tmp_path / "key.pem")]})

@@ -8,7 +8,7 @@ import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.releases import OLD_PROGRAM, requires_release
+from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.tokens import create_token
 from harness.upgrades import replace_program, transfer_leadership
 
@@ -50,7 +50,7 @@ def test_fence_that_is_open_at_a_crash_of_all_members_keeps_its_ttl(create_clust
 
 @requires_release
 def test_fence_that_is_open_at_a_crash_keeps_its_ttl_before_the_finalization(create_cluster):
-    cluster = create_cluster(OLD_PROGRAM, member_count=3)
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=3)
     first, second, old_member = cluster.members
     for member in (first, second):
         replace_program(member, "clustermapd")

@@ -1,31 +1,23 @@
 """The finalization gives a cluster of release 0.5 its generation, and that release's agents follow a restore."""
 
-import os
-from pathlib import Path
-
-import pytest
-
 from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
+from harness.releases import OLD_PROGRAM, requires_release
 from harness.restores import restore_cluster, save_backup
-from harness.upgrades import check_equal_results, replace_program, switch_module
+from harness.upgrades import check_equal_results, replace_program, wait_for_conversion
 
-OLD_PROGRAM = str(Path(os.environ.get("CLUSTERMAP_RELEASE_DIRECTORY", "")).absolute() / "bin/clustermapd")
-
-pytestmark = pytest.mark.skipif(
-    "CLUSTERMAP_RELEASE_DIRECTORY" not in os.environ, reason="set CLUSTERMAP_RELEASE_DIRECTORY=$(scripts/build-release)"
-)
+pytestmark = requires_release
 
 
 def test_finalization_gives_every_member_one_generation(create_cluster):
     cluster = create_cluster(OLD_PROGRAM, member_count=3)
     with Host(cluster, "host-1", OLD_PROGRAM) as host:
         reader = host.attach_client("vm")
+        cluster.kill_nodes()
         for member in cluster.members:
-            replace_program(member, "clustermapd")
-        assert [member.get_status()["generation"] for member in cluster.members] == [None] * 3
-        switch_module(cluster.members[0])
+            member.start("clustermapd")
+        wait_for_conversion(cluster.wait_for_leader())
         check_equal_results(cluster)
         replace_program(cluster.members[2], "clustermapd", erase_disk=True)
         epoch, _ = cluster.wait_for_convergence()

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from harness.releases import OLD_PROGRAM, requires_release
+from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.reporting_fleet import ReportingFleet, get_outcome, make_command
 from harness.upgrades import replace_program, transfer_leadership
 
@@ -10,7 +10,7 @@ pytestmark = requires_release
 
 
 def test_gateways_and_controllers_of_either_release_guard_commands(create_cluster):
-    with contextlib.closing(ReportingFleet(create_cluster(OLD_PROGRAM, member_count=3))) as fleet:
+    with contextlib.closing(ReportingFleet(create_cluster(PREVIOUS_PROGRAM, member_count=3))) as fleet:
         fleet.start_recorded_reports()
         old_member, new_member = fleet.leader, fleet.followers[0]
         replace_program(new_member, "clustermapd")

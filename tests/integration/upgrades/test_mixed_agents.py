@@ -1,11 +1,11 @@
-"""Libraries, agents and relays of the previous release beside those that renew credentials and ask for verdicts."""
+"""Programs of earlier releases beside those that renew credentials and ask for verdicts."""
 
 import pytest
 
 from harness import wait_until
 from harness.agents import Host
 from harness.clocks import SteppedClock
-from harness.releases import OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
+from harness.releases import OLD_PROGRAM, PREVIOUS_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.reporting_fleet import pause_process
 
 OLD_READER = str(RELEASE_DIRECTORY / "bin/agent-reader")
@@ -54,7 +54,7 @@ def test_new_agent_refuses_a_fenced_old_library_while_the_feed_is_held(create_cl
 
 
 def test_old_member_keeps_the_feed_of_an_agent_that_asks_for_a_verdict(create_cluster):
-    cluster = create_cluster(OLD_PROGRAM, member_count=1)
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=1)
     with Host(cluster, "host0") as host:
         host.attach_client("vm")
         with pause_process(cluster.members[0], "canary"):

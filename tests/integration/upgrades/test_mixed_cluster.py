@@ -1,4 +1,4 @@
-"""Each rule of release 0.5 holds while its members and those of this build answer and lead."""
+"""Each rule of release 0.6 holds while its members and those of this build answer and lead."""
 
 import hashlib
 import shutil
@@ -11,7 +11,7 @@ from clustermapctl import undo, writes
 from clustermapctl.command_line import parse_command_line
 from harness import BINARY_DIRECTORY, wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.releases import OLD_CLUSTERMAPCTL, OLD_PROGRAM, requires_release
+from harness.releases import PREVIOUS_CLUSTERMAPCTL, PREVIOUS_PROGRAM, requires_release
 from harness.replica_connection import (
     ReplicaConnection,
     make_daemon_command,
@@ -26,8 +26,8 @@ pytestmark = requires_release
 
 
 def start_members(create_cluster, releases):
-    """`releases` has `old` or `new` for each member. The module of release 0.5 is active."""
-    cluster = create_cluster(OLD_PROGRAM, member_count=len(releases.split()))
+    """`releases` has `old` or `new` for each member. The module of release 0.6 is active."""
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=len(releases.split()))
     for member, release in zip(cluster.members, releases.split()):
         if release == "new":
             replace_program(member, "clustermapd")
@@ -97,7 +97,7 @@ def test_clustermapctl_of_the_previous_release_imports_and_undoes(member, tmp_pa
     member.get("/v1/flags?consistency=linearizable")
 
     def run_old_tool(*arguments):
-        subprocess.run([OLD_CLUSTERMAPCTL, *arguments, "--member", member.address], env=environment, check=True)
+        subprocess.run([PREVIOUS_CLUSTERMAPCTL, *arguments, "--member", member.address], env=environment, check=True)
         return [item["value"] for item in member.get("/v1/attributes?consistency=linearizable").json["items"]]
 
     assert run_old_tool("import", tmp_path / "commands") == ["1"]
@@ -112,11 +112,11 @@ def test_each_member_shows_the_release_of_the_others(create_cluster):
     def list_releases():
         return [item["release"] for item in member.get("/v1/upgrade").json["members"]]
 
-    wait_until(lambda: list_releases() == ["0.6.0", "0.5.0", "0.6.0"], "the releases")
+    wait_until(lambda: list_releases() == ["0.7.0", "0.6.0", "0.7.0"], "the releases")
 
 
 def test_retry_of_a_finalization_gets_its_result_under_a_leader_of_either_release(create_cluster):
-    new_member, old_member, _ = create_cluster(OLD_PROGRAM, member_count=3).members
+    new_member, old_member, _ = create_cluster(PREVIOUS_PROGRAM, member_count=3).members
 
     def send_finalization(member, request_id="finalize"):
         def list_final_responses():
@@ -187,28 +187,29 @@ def test_cluster_operation_does_not_follow_the_revocation_of_its_token(create_cl
         assert submit_behind_revocation(connection, b"other", valid_operation) == [b"", b""]
 
 
-def test_previous_release_refuses_the_store_and_the_backup_after_the_finalization(create_cluster, tmp_path):
+def test_previous_release_refuses_store_and_backup_from_finalization_until_rollback(create_cluster, tmp_path):
     [member] = start_members(create_cluster, "new")
     switch_module(member)
-    error = member.send_request("POST", "/v1/upgrade/finalize", {"rollback": True}).json["error"]
-    assert error["code"] == "failed_precondition" and "cannot be rolled back to release 0.5" in error["message"]
     answer = member.cluster.apply_command(make_daemon_command(0), request_id="kept")
     backup_command = ["backup", "save", "--config", member.config_file, tmp_path / "backup"]
     subprocess.run([BINARY_DIRECTORY / "clustermapd", *backup_command], check=True)
     member.terminate()
 
-    member.start(OLD_PROGRAM)
-    wait_until(lambda: "has store format version 1003" in member.log_file.read_text(), "the refusal of the store")
+    member.start(PREVIOUS_PROGRAM)
+    wait_until(lambda: "has store format version 1004" in member.log_file.read_text(), "the refusal of the store")
     member.kill()
     member.start("clustermapd")
     assert member.cluster.apply_command(make_daemon_command(0), request_id="kept") == answer
+    switch_module(member, rollback=True)
+    replace_program(member, PREVIOUS_PROGRAM)
+    assert member.cluster.apply_command(make_daemon_command(0), request_id="kept") == answer
 
-    other_cluster = create_cluster(OLD_PROGRAM, member_count=1, start=False)
+    other_cluster = create_cluster(PREVIOUS_PROGRAM, member_count=1, start=False)
     config_file = other_cluster.members[0].config_file
     config_file.write_text(config_file.read_text().replace(other_cluster.cluster_id, member.cluster.cluster_id))
-    restore_command = [OLD_PROGRAM, "backup", "restore", "--config", config_file, "--file", tmp_path / "backup"]
+    restore_command = [PREVIOUS_PROGRAM, "backup", "restore", "--config", config_file, "--file", tmp_path / "backup"]
     process = subprocess.run(restore_command, capture_output=True, text=True, check=False)
-    assert process.returncode != 0 and "store format version 1003" in process.stderr
+    assert process.returncode != 0 and "store format version 1004" in process.stderr
 
 
 def test_member_of_the_previous_release_does_not_join_after_the_finalization(create_cluster):
@@ -218,8 +219,8 @@ def test_member_of_the_previous_release_does_not_join_after_the_finalization(cre
     switch_module(member)
     reinstalled_member.terminate()
     shutil.rmtree(reinstalled_member.data_directory)
-    reinstalled_member.start(OLD_PROGRAM)
-    wait_until(lambda: "it runs release 0.5," in member.log_file.read_text(), "the refusal")
+    reinstalled_member.start(PREVIOUS_PROGRAM)
+    wait_until(lambda: "it runs release 0.6," in member.log_file.read_text(), "the refusal")
     transfer = member.send_request("POST", "/v1/leader/transfer", {"member_id": reinstalled_member.id})
     assert transfer.status != 200
     assert member.send_command(make_daemon_command(0)).status == 200
@@ -228,13 +229,3 @@ def test_member_of_the_previous_release_does_not_join_after_the_finalization(cre
     replace_program(reinstalled_member, "clustermapd")
     transfer_leadership(reinstalled_member)
     check_equal_results(cluster)
-
-
-def test_site_and_priority_of_a_member_need_the_finalization(create_cluster):
-    member, old_member, _ = start_members(create_cluster, "new old new")
-    member.cluster.wait_for_leader()
-    for fields in ({"site": "north"}, {"leader_priority": 2}):
-        assert member.send_request("POST", "/v1/members/1", fields).json["error"]["code"] == "failed_precondition"
-    replace_program(old_member, "clustermapd")
-    switch_module(member)
-    assert member.send_request("POST", "/v1/members/1", {"site": "north"}).json["status"] == "applied"

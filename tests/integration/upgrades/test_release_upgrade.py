@@ -17,7 +17,14 @@ from harness.cluster import LIBRARY_FILE
 from harness.library import LineProcess, wait_for_updates
 from harness.load import BackgroundLoad
 from harness.poison import EXPECTED_FAULTS, make_unique_poison
-from harness.releases import OLD_DRIVER, OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
+from harness.releases import (
+    OLD_DRIVER,
+    OLD_PROGRAM,
+    PREVIOUS_DRIVER,
+    PREVIOUS_PROGRAM,
+    PREVIOUS_RELEASE_DIRECTORY,
+    requires_release,
+)
 from harness.subscribers import create_daemon, grant_client
 from harness.upgrades import (
     boot_and_fail_daemon,
@@ -44,8 +51,6 @@ while True:
         input()
         print(subscriber.state.epoch, subscriber.state.hash.hex(), subscriber.is_stale(), flush=True)
 """
-# The module of the previous release lacks this type.
-NEW_COMMAND = {"type": "daemon.release_disk", "id": 999}
 
 pytestmark = requires_release
 
@@ -58,13 +63,15 @@ def start_relay(relay, program):
 
 @pytest.fixture
 def cluster(create_cluster):
-    return create_cluster(OLD_PROGRAM)
+    cluster = create_cluster(PREVIOUS_PROGRAM)
+    cluster.initial_module = cluster.members[0].get_status()["active_module"]
+    return cluster
 
 
 @pytest.fixture
 def python_subscriber(cluster, open_client, key_file):
-    environment = os.environ | {"PYTHONPATH": str(RELEASE_DIRECTORY / "lib/python3/dist-packages")}
-    environment["CLUSTERMAP_LIBRARY"] = str(RELEASE_DIRECTORY / "src/client/libclustermap.so")
+    environment = os.environ | {"PYTHONPATH": str(PREVIOUS_RELEASE_DIRECTORY / "lib/python3/dist-packages")}
+    environment["CLUSTERMAP_LIBRARY"] = str(PREVIOUS_RELEASE_DIRECTORY / "src/client/libclustermap.so")
     command = [sys.executable, "-B", "-c", PYTHON_SUBSCRIBER, cluster.client_config_file, key_file]
     with LineProcess(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment) as process:
         yield process
@@ -76,7 +83,7 @@ def list_sessions(member):
 
 
 class Deployment(contextlib.ExitStack):
-    """Libraries of both releases, directly and behind an agent of each, that run from a test's start to its end."""
+    """Libraries of three releases, directly and behind an agent of each, that run from a test's start to its end."""
 
     def __init__(self, cluster, python_subscriber):
         super().__init__()
@@ -88,11 +95,12 @@ class Deployment(contextlib.ExitStack):
         self.top_relay = cluster.add_relay("top")
         self.leaf_relay = cluster.add_relay("leaf", "--upstream", self.top_relay.address)
         for relay in cluster.relays:
-            start_relay(relay, OLD_PROGRAM)
+            start_relay(relay, PREVIOUS_PROGRAM)
 
     def start_subscribers(self, start_program, key_file, public_key):
-        agent_programs = (None, OLD_PROGRAM, NEW_PROGRAM)
-        for program, agent_program in itertools.product((OLD_DRIVER, "client-driver"), agent_programs):
+        pairs = list(itertools.product((PREVIOUS_DRIVER, "client-driver"), (None, PREVIOUS_PROGRAM, NEW_PROGRAM)))
+        pairs += [(OLD_DRIVER, None), (OLD_DRIVER, NEW_PROGRAM), ("client-driver", OLD_PROGRAM)]
+        for program, agent_program in pairs:
             daemon_id = len(self.daemon_ids)
             self.daemon_ids.add(daemon_id)
             create_daemon(self.cluster, daemon_id, public_key=public_key)
@@ -174,9 +182,9 @@ def deployment(cluster, start_program, python_subscriber, key_file, public_key):
         yield deployment
 
 
-def check_new_requests_are_refused(cluster):
+def check_previous_module_is_active(cluster):
     for member in cluster.members:
-        assert member.send_command(NEW_COMMAND).json["error"]["field"] == "type", member.id
+        assert member.get_status()["active_module"] == cluster.initial_module, member.id
 
 
 @contextlib.contextmanager
@@ -203,7 +211,7 @@ def test_each_step_of_an_upgrade_under_load_loses_nothing(cluster, deployment, l
         for member in upgraded_members:
             replace_program(member, NEW_PROGRAM, erase_disk=member is upgraded_members[2])
             transfer_leadership(old_member if leader_release == "old" else member)
-            check_new_requests_are_refused(cluster)
+            check_previous_module_is_active(cluster)
             assert finalize_upgrade(member)["error"]["code"] == "upgrade_blocked"
             deployment.check_service()
 
@@ -220,19 +228,41 @@ def test_rollback_and_second_upgrade_under_load_lose_nothing(cluster, deployment
 
         start_relay(deployment.leaf_relay, NEW_PROGRAM)
         for member in members[:-1]:
-            replace_program(member, OLD_PROGRAM, erase_disk=member is members[1])
-        start_relay(deployment.top_relay, OLD_PROGRAM)
+            replace_program(member, PREVIOUS_PROGRAM, erase_disk=member is members[1])
+        start_relay(deployment.top_relay, PREVIOUS_PROGRAM)
         deployment.check_service()
 
         start_relay(deployment.top_relay, NEW_PROGRAM)
         for member in members:
             replace_program(member, NEW_PROGRAM)
-        check_new_requests_are_refused(cluster)
+        check_previous_module_is_active(cluster)
         deployment.check_service()
         switch_module(members[0])
         deployment.check_service()
-    assert members[0].send_command(NEW_COMMAND).json["error"]["code"] == "not_found"
     deployment.check_service()
+
+
+def test_rollback_after_the_finalization_under_load_loses_nothing(cluster, deployment):
+    members = cluster.members
+    with run_checked_load(cluster, deployment):
+        for relay in cluster.relays:
+            start_relay(relay, NEW_PROGRAM)
+        for member in members:
+            replace_program(member, NEW_PROGRAM)
+        switch_module(members[0])
+        deployment.check_service()
+
+        switch_module(members[0], rollback=True)
+        check_previous_module_is_active(cluster)
+        for member in members:
+            replace_program(member, PREVIOUS_PROGRAM)
+        for relay in cluster.relays:
+            start_relay(relay, PREVIOUS_PROGRAM)
+        deployment.check_service()
+
+        # This member copies a log with the finalization and its rollback from members of the previous release.
+        replace_program(members[1], NEW_PROGRAM, erase_disk=True)
+        deployment.check_service()
 
 
 def test_finalization_changes_no_visible_record(cluster):
@@ -271,7 +301,7 @@ def test_members_are_added_and_removed_in_a_mixed_cluster(cluster, deployment):
 
 
 def test_both_releases_compute_the_same_faults(create_cluster):
-    cluster = create_cluster(f"{OLD_PROGRAM}-faults")
+    cluster = create_cluster(f"{PREVIOUS_PROGRAM}-faults")
     new_members = cluster.members[:3]
     for member, erase_disk in zip(new_members, (False, False, True)):
         replace_program(member, "clustermapd-faults", erase_disk)
@@ -285,7 +315,8 @@ def test_both_releases_compute_the_same_faults(create_cluster):
     check_equal_results(cluster)
 
 
-def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_program, monkeypatch):
+@pytest.mark.parametrize("program", [OLD_DRIVER, PREVIOUS_DRIVER], ids=["0.5", "0.6"])
+def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_program, monkeypatch, program):
     for member in cluster.members:
         replace_program(member, NEW_PROGRAM)
     switch_module(cluster.members[0])
@@ -293,7 +324,7 @@ def test_old_program_runs_on_the_new_library_and_uses_an_agent(cluster, start_pr
         create_daemon(cluster, 0, public_key=host.public_key)
         monkeypatch.setenv("LD_LIBRARY_PATH", str(Path(LIBRARY_FILE).parent))
         monkeypatch.setenv("CLUSTERMAP_AGENT_SOCKET", str(host.agent.socket_path))
-        driver = start_program(OLD_DRIVER)
+        driver = start_program(program)
         driver.call_method("open_client", config_file=cluster.client_config_file, key_file=host.key_file, daemon_id=0)
         driver.call_method("boot_daemon", addresses=["192.0.2.1:6800"])
         assert str(Path(LIBRARY_FILE).resolve()) in Path(f"/proc/{driver.pid}/maps").read_text()

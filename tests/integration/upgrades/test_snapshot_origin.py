@@ -8,7 +8,7 @@ from harness import wait_until
 from harness.load import list_items
 from harness.releases import OLD_PROGRAM, requires_release
 from harness.restores import erase_member
-from integration.consensus.support import download_from_second_sender, send_batch, start_behind_links, wait_for_row
+from integration.consensus.support import send_batch, start_behind_links, wait_for_row
 
 SETTINGS = {"replica": {"retained_log_bytes": 2000}}
 FENCE = {"type": "blocklist.add", "address": "192.0.2.1"}
@@ -17,7 +17,7 @@ pytestmark = requires_release
 
 
 def restore_members(cluster, members, backup_file):
-    """The previous release restores the last of `members`, and the others are empty."""
+    """Release 0.5 restores the last of `members`, and the others are empty."""
     cluster.kill_nodes()
     for member in members:
         erase_member(member)
@@ -42,8 +42,9 @@ def test_partial_snapshot_from_a_member_that_missed_a_restore_is_discarded(creat
         send_batch(cluster, number)
     cluster.kill_nodes()
 
+    for member in cluster.members:
+        member.program = "clustermapd"
     outdated_member.start()
-    receiver.program = "clustermapd"
     with contextlib.ExitStack() as stack:
         links = start_behind_links(cluster, stack, 100_000)
         wait_for_row(receiver, b"abandoned-request")
@@ -60,12 +61,3 @@ def test_partial_snapshot_from_a_member_that_missed_a_restore_is_discarded(creat
         assert receiver.get("/v1/commands/abandoned-request").status == 404
         assert list_items(receiver, "/v1/commands") == list_items(restored_members[0], "/v1/commands")
     assert "store_corrupt" not in receiver.log_file.read_text()
-
-
-@pytest.mark.parametrize("second_program", [OLD_PROGRAM, "clustermapd"], ids=["old", "new"])
-def test_download_of_a_restored_log_continues_from_another_sender(create_cluster, tmp_path, second_program):
-    cluster = create_cluster(OLD_PROGRAM, settings=SETTINGS)
-    cluster.run_program("backup", "save", "--config", cluster.members[0].config_file, tmp_path / "backup")
-    restore_members(cluster, cluster.members, tmp_path / "backup")
-    cluster.start()
-    download_from_second_sender(cluster, second_program)

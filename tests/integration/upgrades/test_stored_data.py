@@ -141,13 +141,13 @@ def test_member_has_its_records_and_history_and_is_upgraded(open_fixture, tmp_pa
     if version >= 6:  # A copied store counts as lost data.
         cluster.run_program("member", "adopt", "--config", member.config_file)
     cluster.start()
-    if version == 5:
+    if version == 6:
         assert member.get_status()["active_module"] == expected["module"]
         check_recorded_state(member, expected, "cache")
         cluster.apply_command({"type": "flag.set", "flag": "noin", "scope": "host:host0"})
         switch_module(member)
         cluster.apply_command({"type": "flag.unset", "flag": "noin", "scope": "host:host0"})
-    elif version < 5:
+    else:
         wait_for_conversion(member)
     check_recorded_state(member, expected, "cache")
     assert contains_fields(list_items(member, "/v1/commands")[: len(expected["commands"])], expected["commands"])
@@ -163,9 +163,10 @@ def test_member_has_its_records_and_history_and_is_upgraded(open_fixture, tmp_pa
 def test_members_that_stopped_at_different_indexes_are_upgraded(open_fixture, tmp_path, stage):
     cluster, expected = open_fixture("five-members-and-restores-v5", 5)
     copy_members(cluster, tmp_path / stage)
-    switch_module(cluster.start())
+    cluster.start()
     newest = expected[stage]["newest"]
     for member in cluster.members:
+        wait_for_conversion(member)
         check_records(list_all_records(member), newest["records"])
         assert member.get(f"/v1/epochs/{newest['epoch']}").json["hash"] == newest["hash"]
         # No release before 0.5 has run this map.
@@ -181,8 +182,8 @@ def test_members_with_a_retired_module_refuse_commands_until_all_of_them_have_co
     leader = cluster.start()
     error = leader.send_command({"type": "blocklist.add", "address": "198.51.100.1"}).json["error"]
     assert (error["code"], error["retryable"]) == ("unsupported_module", True)
-    assert "release 0.4 or earlier" in error["message"]
-    wait_until(lambda: "release 0.4 or earlier" in str(leader.get_status()["health"]), "the warning")
+    assert "release 0.5 or earlier" in error["message"]
+    wait_until(lambda: "release 0.5 or earlier" in str(leader.get_status()["health"]), "the warning")
 
     replace_program(cluster.members[0], "clustermapd")
     for member in cluster.members:
@@ -210,10 +211,10 @@ def test_agent_that_an_enroller_added_before_release_0_5_needs_proofs_after_the_
     cluster.apply_command({"type": "agent.add", "host": "host1", "public_key": agent["public_key"], "rack": "rack1"})
     assert not get_agent().get("needs_session_proofs")
 
-    replace_program(member, "clustermapd")
+    cluster.kill_nodes()
+    for other in cluster.members:
+        other.start("clustermapd")
+    wait_for_conversion(member)
     error = member.send_request("POST", "/v1/upgrade/finalize", {"rollback": True}).json["error"]
     assert "cannot be rolled back to release 0.5 or earlier" in error["message"]
-    for other in cluster.members:
-        replace_program(other, "clustermapd")
-    switch_module(member)
     assert get_agent()["needs_session_proofs"]

@@ -1,6 +1,4 @@
-// The traits that a dry run declares, and their search in the bodies that the module of release 0.5 has admitted.
-#include "compat/command_traits.h"
-
+// The traits that a dry run declares.
 #include "module_support/sandboxed_map.h"
 #include "unit/module/fixture.h"
 
@@ -17,7 +15,7 @@ std::string describe_declared_traits(SandboxedMap& map, const std::string& body)
   return result.has_traits() ? describe_traits(result.traits()) : "none: " + result.error().message();
 }
 
-TEST(CommandTraitsTest, TheModuleAndTheSearchAgreeAlsoIfTheDryRunIsRejected) {
+TEST(CommandTraitsTest, TheModuleDeclaresThemAlsoIfTheDryRunIsRejected) {
   SandboxedMap map{make_small_map()};
   const std::string token = R"("name": "a", "token_sha256": ")" + std::string(64, '1') + '"';
   const std::pair<std::string, std::string_view> cases[] = {
@@ -34,7 +32,6 @@ TEST(CommandTraitsTest, TheModuleAndTheSearchAgreeAlsoIfTheDryRunIsRejected) {
   };
   for (const auto& [body, expected_traits] : cases) {
     EXPECT_EQ(describe_declared_traits(map, body), expected_traits) << body;
-    EXPECT_EQ(describe_traits(compat::get_command_traits(make_command(body))), expected_traits) << body;
   }
 }
 
@@ -55,11 +52,9 @@ TEST(CommandTraitsTest, CommandsOnOneClientOrDaemonHaveOneSubject) {
 TEST(CommandTraitsTest, DeclaredTraitsDoNotDependOnTheTextOfTheBody) {
   SandboxedMap map{make_small_map()};
   EXPECT_EQ(describe_declared_traits(map, R"({"type": "daemon.mark\u005flost", "id": 0})"), "epoch ");
-  pb::Command command =
-      make_command(R"({"type": "attribute.set", "scope": "cluster", "key": "a", "value": "mark_lost"})");
-  EXPECT_EQ(describe_declared_traits(map, command.body()), "");
-  command.mutable_traits();
-  EXPECT_EQ(describe_traits(compat::get_command_traits(command)), "");
+  EXPECT_EQ(describe_declared_traits(
+                map, R"({"type": "attribute.set", "scope": "cluster", "key": "a", "value": "mark_lost"})"),
+            "");
 }
 
 }  // namespace

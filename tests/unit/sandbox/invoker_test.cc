@@ -275,7 +275,7 @@ TEST_F(InvokerTest, TheBudgetStopsADefectiveModuleAndCountsUninstalledWrites) {
   EXPECT_EQ(apply_script("put t/b new").verdict(), Outcome::OK);
 }
 
-// The module calls nothing that host_v3 lacks, so renaming its imports gives a module of that version.
+// Renames the imports and the format export of a module.
 Outcome run_seeking_module(char version_digit, char format_digit) {
   std::string wasm = os::read_file(WASM_DIRECTORY "/seeking/module.wasm");
   for (size_t offset = 0; (offset = wasm.find("host_v4", offset)) != std::string::npos; ++offset) {
@@ -291,19 +291,17 @@ Outcome run_seeking_module(char version_digit, char format_digit) {
 }
 
 TEST(HostInterfaceTest, EachVersionKeepsItsPricesAndLimits) {
-  for (const char version_digit : {'3', '4'}) {
-    const Outcome outcome = run_seeking_module(version_digit, '4');
-    EXPECT_EQ(outcome.error().code(), "limit_exceeded") << version_digit;
-    EXPECT_EQ(outcome.fuel_limit(), 100'000'000) << version_digit;
-    EXPECT_EQ(outcome.fuel_used(), 1 + 8 + 108 + 208 + 408) << version_digit;
-  }
+  const Outcome outcome = run_seeking_module('4', '5');
+  EXPECT_EQ(outcome.error().code(), "limit_exceeded");
+  EXPECT_EQ(outcome.fuel_limit(), 100'000'000);
+  EXPECT_EQ(outcome.fuel_used(), 1 + 8 + 108 + 208 + 408);
 }
 
-TEST(HostInterfaceTest, TheModuleOfRelease04OrEarlierIsRefusedByName) {
-  for (const char version_digit : {'1', '2', '3'}) {
-    const pb::CommandError error = run_seeking_module(version_digit, version_digit).error();
+TEST(HostInterfaceTest, TheModuleOfRelease05OrEarlierIsRefusedByName) {
+  for (const auto& [version_digit, format_digit] : {std::pair('1', '1'), {'2', '2'}, {'3', '3'}, {'3', '4'}}) {
+    const pb::CommandError error = run_seeking_module(version_digit, format_digit).error();
     EXPECT_EQ(error.code(), "unsupported_module");
-    EXPECT_THAT(error.message(), HasSubstr("release 0.4 or earlier"));
+    EXPECT_THAT(error.message(), HasSubstr("release 0.5 or earlier"));
     EXPECT_TRUE(error.retryable());
   }
 }
