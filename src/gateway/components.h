@@ -34,6 +34,7 @@ struct Components {
   PoolHistory pool_history;
   FilteredWatches watches{loop, replica, pool_history};
   HistoryReader history;
+  SharedScrape scrape;
   Router router;
   HttpServer server;
 };

@@ -111,15 +111,17 @@ void Router::check_consistency(const Exchange& exchange) const {
 }
 
 // A connection with an open request is never replaced, so one principal's requests must not occupy all of them.
+// Neither must those without a token, which count by their route, so that scrapes exclude no readiness probe.
 void Router::count_open_request(Exchange& exchange, const Route& route) {
-  const std::string& principal = exchange.caller.principal;
-  if (principal.empty()) return;
-  const size_t max_count = settings_.max_connections / 4 * 3;
+  const bool has_token = !exchange.caller.principal.empty();
+  const std::string principal = has_token ? exchange.caller.principal : std::string(route.name);
+  const size_t max_count =
+      has_token ? settings_.max_connections / 4 * 3 : std::max<size_t>(settings_.max_connections / 32, 2);
   exchange.is_priority = route.access == Access::kCommand && is_priority_request(exchange.body);
   size_t& count = open_request_counts_[principal];
   if (count >= (exchange.is_priority ? settings_.max_connections / 8 * 7 : max_count)) {
-    throw Error{ErrorCode::kOverloaded,
-                fmt::format("principal '{}' already has {} open requests on this member", principal, count)};
+    throw Error{ErrorCode::kOverloaded, fmt::format("{} '{}' already has {} open requests on this member",
+                                                    has_token ? "principal" : "the public route", principal, count)};
   }
   ++count;
   exchange.send_response = [this, principal, send_response = std::move(exchange.send_response)](Response response) {

@@ -67,7 +67,7 @@ class Router {
   const ReplicaClient& replica_;
   QuorumGate& quorum_gate_;
   const std::vector<Route> routes_;
-  std::unordered_map<std::string, size_t> open_request_counts_;  // By principal; never 0.
+  std::unordered_map<std::string, size_t> open_request_counts_;  // By principal or public route; never 0.
   TokenBucket authentication_log_bucket_{1, 10};
   uint64_t unlogged_authentication_count_ = 0;
 };

@@ -29,8 +29,8 @@ std::vector<Route> make_routes(Components& parts) {
   const InstanceServices instances{parts.replica, parts.instances};
   const BackupServices backups{parts.config, parts.replica, parts.backup_thread};
   const SubscriberServices subscribers{parts.config, parts.replica, parts.relays, parts.background};
-  const StatusServices status{subscribers,   parts.offered_module, parts.health,
-                              parts.metrics, parts.workers,        parts.server};
+  const StatusServices status{subscribers,   parts.offered_module, parts.health, parts.metrics,
+                              parts.workers, parts.server,         parts.scrape};
 
   std::vector<Route> routes{
       {"POST /v1/commands", kCommand, bind_front(handle_command, commands), {"dry_run", "if_no_conflict_after"}},

@@ -7,6 +7,7 @@
 #include "gateway/commands/submitter.h"
 #include "gateway/health/health.h"
 #include "gateway/health/metrics.h"
+#include "gateway/health/shared_scrape.h"
 #include "gateway/history/epoch_waiters.h"
 #include "gateway/history/filtered_watches.h"
 #include "gateway/history/history_reader.h"
@@ -122,6 +123,7 @@ struct StatusServices : SubscriberServices {
   Metrics& metrics;
   const WorkerPool& workers;
   const HttpServer& server;
+  SharedScrape& scrape;
 };
 
 }  // namespace clustermap::gateway

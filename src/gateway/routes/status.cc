@@ -131,6 +131,28 @@ std::vector<Metrics::Sample> collect_samples(const StatusServices& services) {
   return samples;
 }
 
+void collect_metrics(const StatusServices& services, const std::function<void(Response)>& on_done) {
+  const auto send_metrics = [&services, on_done](const Propagation& propagation, std::vector<Metrics::Sample> samples) {
+    std::ranges::move(collect_samples(services), std::back_inserter(samples));
+    samples.push_back({"subscribers", static_cast<double>(propagation.status.subscriber_count())});
+    samples.push_back({"current_subscribers", static_cast<double>(propagation.status.current_count())});
+    for (const auto& [kind, count] : propagation.unavailable_counts) {
+      samples.push_back({"unavailable_subscribers", static_cast<double>(count), {{"kind", kind}}});
+    }
+    const feed::DelayHistogram delays =
+        services.relays.get_propagation().get_member_histogram(services.config.member_id);
+    on_done({200, services.metrics.serialize_with(samples, delays), "text/plain; version=0.0.4; charset=utf-8"});
+  };
+  services.health.refresh_warnings([&services, send_metrics] {
+    collect_propagation(
+        services, services.replica.is_stale(), [&services, send_metrics](const Propagation& propagation) {
+          const RecordSet records = services.replica.has_records() ? services.replica.get_state().records : RecordSet();
+          services.background.run_task(std::bind_front(count_daemons, records),
+                                       std::bind_front(send_metrics, propagation));
+        });
+  });
+}
+
 }  // namespace
 
 void handle_get_status(const StatusServices& services, const ExchangePtr& exchange) {
@@ -175,27 +197,7 @@ void handle_get_upgrade(const StatusServices& services, const ExchangePtr& excha
 }
 
 void handle_get_metrics(const StatusServices& services, const ExchangePtr& exchange) {
-  const auto send_metrics = [&services, exchange](const Propagation& propagation,
-                                                  std::vector<Metrics::Sample> samples) {
-    std::ranges::move(collect_samples(services), std::back_inserter(samples));
-    samples.push_back({"subscribers", static_cast<double>(propagation.status.subscriber_count())});
-    samples.push_back({"current_subscribers", static_cast<double>(propagation.status.current_count())});
-    for (const auto& [kind, count] : propagation.unavailable_counts) {
-      samples.push_back({"unavailable_subscribers", static_cast<double>(count), {{"kind", kind}}});
-    }
-    const feed::DelayHistogram delays =
-        services.relays.get_propagation().get_member_histogram(services.config.member_id);
-    exchange->send_response(
-        {200, services.metrics.serialize_with(samples, delays), "text/plain; version=0.0.4; charset=utf-8"});
-  };
-  services.health.refresh_warnings([&services, send_metrics] {
-    collect_propagation(
-        services, services.replica.is_stale(), [&services, send_metrics](const Propagation& propagation) {
-          const RecordSet records = services.replica.has_records() ? services.replica.get_state().records : RecordSet();
-          services.background.run_task(std::bind_front(count_daemons, records),
-                                       std::bind_front(send_metrics, propagation));
-        });
-  });
+  services.scrape.add_request(exchange, std::bind_front(collect_metrics, std::cref(services)));
 }
 
 void handle_liveness(const ExchangePtr& exchange) { exchange->send_response(make_json_response({{"live", true}})); }
