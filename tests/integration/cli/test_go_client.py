@@ -2,6 +2,7 @@
 
 import os
 import signal
+import ssl
 import subprocess
 
 import pytest
@@ -85,3 +86,15 @@ def test_example_starts_migrates_and_evacuates_a_vm_with_its_volume(create_clust
     assert client["instance_ids"] == ["boot-3"]
     # A fenced instance keeps its location.
     assert {item["instance_id"]: item["host"] for item in client["locations"]} == {"boot-2": "host2", "boot-3": "host3"}
+
+
+def test_client_with_the_first_ca_follows_two_rotations(cluster, start_go_test):
+    first_authority = cluster.ca_file.read_bytes()
+    for _ in range(2):
+        cluster.run_program("ca", "rotate", "--dir", cluster.directory)
+    for member in cluster.members:
+        identity = (member.directory / "identity.pem").read_text()
+        address = ("127.0.0.1", member.https_port)
+        wait_until(lambda: ssl.get_server_certificate(address) in identity, "the new certificate")
+    cluster.ca_file.write_bytes(first_authority)
+    assert_passes(start_go_test("TestClusterSnapshots"))
