@@ -11,6 +11,7 @@
 #include <stdexcept>
 
 #include "base/encoding.h"
+#include "net/endorsement.h"
 #include "net/endpoint.h"
 
 namespace clustermap::server {
@@ -171,7 +172,8 @@ CertifiedKey sign_authority(CertificateBuilder builder, EVP_PKEY* issuer_key) {
 }  // namespace
 
 CertifiedKey create_authority(const std::string& cluster_id) {
-  return sign_authority({nullptr, "clustermap " + cluster_id, kAuthorityValidityDays}, nullptr);
+  return sign_authority({nullptr, std::string(net::kAuthorityNamePrefix) + cluster_id, kAuthorityValidityDays},
+                        nullptr);
 }
 
 CertifiedKey find_authority(const std::string& bundle, const std::string& private_key) {
@@ -197,6 +199,21 @@ CertifiedKey issue_certificate(const CertifiedKey& authority, const std::string&
   CertificateBuilder builder(issuer.get(), common_name, validity_days);
   for (const auto& [id, value] : list_node_extensions(host, alternative_names)) builder.add_extension(id, value);
   return builder.sign_certificate(issuer_key.get());
+}
+
+CertifiedKey create_endorser(const std::string& cluster_id) {
+  CertificateBuilder builder(nullptr, std::string(net::kEndorserNamePrefix) + cluster_id, kAuthorityValidityDays);
+  builder.add_extension(NID_basic_constraints, "critical,CA:FALSE");
+  builder.add_extension(NID_key_usage, "critical,digitalSignature");
+  return builder.sign_certificate(nullptr);
+}
+
+std::string issue_endorsement(const CertifiedKey& endorser, const std::string& common_name,
+                              const std::string& private_key) {
+  const auto issuer = parse_certificate(endorser.certificate);
+  CertificateBuilder builder(issuer.get(), common_name, kAuthorityValidityDays, parse_private_key(private_key));
+  builder.add_extension(NID_basic_constraints, "critical,CA:FALSE");
+  return builder.sign_certificate(parse_private_key(endorser.private_key).get()).certificate;
 }
 
 std::string generate_private_key() { return write_private_key(generate_key().get()); }

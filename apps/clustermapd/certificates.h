@@ -29,6 +29,11 @@ CertifiedKey issue_certificate(const CertifiedKey& authority, const std::string&
 
 // The following serve an external CA, whose key is elsewhere. Each accepts certificates in PEM format, or one in DER.
 
+// See net/endorsement.h.
+CertifiedKey create_endorser(const std::string& cluster_id);
+std::string issue_endorsement(const CertifiedKey& endorser, const std::string& common_name,
+                              const std::string& private_key);
+
 std::string generate_private_key();
 // Returns a PKCS #10 request for what issue_certificate() would issue.
 std::string create_request(const std::string& private_key, const std::string& common_name, const std::string& host,

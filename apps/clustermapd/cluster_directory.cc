@@ -20,6 +20,7 @@
 #include "config/toml_file.h"
 #include "file_owner.h"
 #include "net/denied_keys.h"
+#include "net/endorsement.h"
 #include "net/event_loop.h"
 #include "os/files.h"
 #include "records/sha256.h"
@@ -38,6 +39,7 @@ constexpr mode_t kPublicFileMode = 0644;
 constexpr std::string_view kInventoryFile = "nodes.toml";
 // The certificates that lead from the current CA back to earlier ones, newest first.
 constexpr std::string_view kLinkFile = "ca-links.pem";
+constexpr std::string_view kEndorserKeyFile = "endorser.key";
 // In a node's directory, until an external CA's certificate is installed.
 constexpr std::string_view kRequestFile = "request.csr";
 constexpr std::string_view kRequestKeyFile = "request.key";
@@ -128,6 +130,8 @@ class ClusterDirectory {
         trusted_authorities_(os::read_file(directory_ / "ca.pem")) {
     if (!inventory_["has_external_ca"].value_or(false)) {
       authority_ = find_authority(trusted_authorities_, os::read_file(directory_ / "ca.key"));
+    } else if (fs::exists(directory_ / kEndorserKeyFile)) {
+      endorser_ = find_authority(trusted_authorities_, os::read_file(directory_ / kEndorserKeyFile));
     }
     if (!inventory_["cluster_id"].is_string() || !inventory_["members"].is_table() ||
         !inventory_["relays"].is_table()) {
@@ -161,6 +165,7 @@ class ClusterDirectory {
   void write_authority() const {
     os::write_file(directory_ / "ca.pem", trusted_authorities_, kPublicFileMode);
     if (authority_) os::write_file(directory_ / "ca.key", authority_->private_key);
+    if (endorser_) os::write_file(directory_ / kEndorserKeyFile, endorser_->private_key);
   }
 
   // After an interruption at any point, ca.pem still has the certificate of ca.key, and a second run succeeds.
@@ -186,8 +191,9 @@ class ClusterDirectory {
       }
     }
     trusted_authorities_ = authority_ ? authority_->certificate : read_root_certificate(trusted_authorities_);
+    if (endorser_) trusted_authorities_ += endorser_->certificate;
     write_authority();
-    if (!authority_) fs::remove(directory_ / "ca.key");
+    fs::remove(directory_ / (authority_ ? kEndorserKeyFile : "ca.key"));
     return write_trust_files();
   }
 
@@ -228,11 +234,15 @@ class ClusterDirectory {
       throw std::runtime_error(node_name +
                                " has no pending request; with an external CA, `certificate issue` writes one");
     }
+    if (!endorser_) {
+      throw std::runtime_error((directory_ / kEndorserKeyFile).string() +
+                               " does not exist; `clustermapd ca rotate --external-ca` creates it");
+    }
     const std::string key = os::read_file(key_file);
     // Only the newest CA counts, because `ca retire` removes the others.
     const std::string authority = read_root_certificate(trusted_authorities_);
-    return replace_identity(
-        node_name, build_chain(bundle, authority, key, node_name, host, list_alternative_names(node_name)) + key);
+    const std::string chain = build_chain(bundle, authority, key, node_name, host, list_alternative_names(node_name));
+    return replace_identity(node_name, chain + issue_endorsement(*endorser_, node_name, key) + key);
   }
 
   std::vector<fs::path> set_alternative_names(const std::vector<std::string>& names, int validity_days) {
@@ -274,8 +284,10 @@ class ClusterDirectory {
   // The new CA is first in ca.pem, and issues all later certificates.
   void add_authority(const fs::path& external_ca_file) {
     authority_ = external_ca_file.empty() ? std::optional(create_authority(get_cluster_id())) : std::nullopt;
+    endorser_ = authority_ ? std::nullopt : std::optional(create_endorser(get_cluster_id()));
     trusted_authorities_.insert(
-        0, authority_ ? authority_->certificate : read_root_certificate(os::read_file(external_ca_file)));
+        0, authority_ ? authority_->certificate
+                      : read_root_certificate(os::read_file(external_ca_file)) + endorser_->certificate);
     inventory_.insert_or_assign("has_external_ca", !authority_);
   }
 
@@ -338,6 +350,7 @@ class ClusterDirectory {
   toml::table inventory_;
   std::string trusted_authorities_;        // The contents of ca.pem.
   std::optional<CertifiedKey> authority_;  // Absent with an external CA.
+  std::optional<CertifiedKey> endorser_;   // Only with an external CA. Absent if release 0.6 has added that CA.
 };
 
 std::vector<net::Endpoint> parse_member_addresses(const std::vector<std::string>& addresses) {
@@ -370,7 +383,7 @@ bool is_cluster_directory(const fs::path& directory) {
 void create_cluster_directory(const fs::path& directory, const std::vector<std::string>& member_addresses,
                               const CertificateOptions& options) {
   if (is_cluster_directory(directory)) throw std::runtime_error(directory.string() + " already holds a cluster");
-  ClusterDirectory cluster(directory, generate_random_hex(16), options);
+  ClusterDirectory cluster(directory, generate_random_hex(net::kClusterIdBytes), options);
   toml::table& members = cluster.get_members();
   for (const net::Endpoint& endpoint : parse_member_addresses(member_addresses)) {
     members.insert(std::to_string(members.size() + 1), net::format_endpoint(endpoint));

@@ -12,6 +12,7 @@
 #include "base/revocation.h"
 #include "net/check_allocation.h"
 #include "net/denied_keys.h"
+#include "net/endorsement.h"
 #include "net/tls_context.h"
 #include "os/files.h"
 #include "os/fork_blocker.h"
@@ -103,14 +104,17 @@ Status verify_certificate(X509* certificate, STACK_OF(X509) * chain, const std::
   const Owned<X509_STORE_CTX> context(check_allocation(X509_STORE_CTX_new()), X509_STORE_CTX_free);
   if (X509_STORE_CTX_init(context.get(), store.get(), certificate, chain) != 1) throw std::bad_alloc();
   X509_STORE_CTX_set_time(context.get(), 0, unix_time_ms / 1000);
-  if (X509_verify_cert(context.get()) == 1) return {};
+  if (X509_verify_cert(context.get()) == 1) {
+    if (is_cluster_certificate(context.get())) return {};
+    X509_STORE_CTX_set_error(context.get(), X509_V_ERR_APPLICATION_VERIFICATION);
+  }
   return make_credential_error(fmt::format("has a certificate that {} does not verify: {}", ca_file.string(),
-                                           X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
+                                           describe_verification_error(X509_STORE_CTX_get_error(context.get()))));
 }
 
 Status check_issuer(const X509* certificate, const std::filesystem::path& ca_file, const RecordReader& records) try {
   const PeerIdentity issuer = get_identity(certificate);
-  if (issuer.name.starts_with(kRelayNamePrefix)) {
+  if (!issuer.name.starts_with(kMemberNamePrefix)) {
     return make_credential_error(
         fmt::format("is signed by {}, not by a member; upgrade the relays and the members", issuer.name));
   }
@@ -181,6 +185,11 @@ Result<AgentClaims> verify_agent_credential(std::string_view encoded_credential,
   }
   if (claims.expires_at_ms() <= unix_time_ms) {
     return make_credential_error(fmt::format("expired {} s ago", (unix_time_ms - claims.expires_at_ms()) / 1000));
+  }
+  // The factor allows for the difference between the clocks.
+  if (claims.expires_at_ms() - unix_time_ms > 2 * std::chrono::milliseconds(kAgentCredentialLifetime).count()) {
+    return make_credential_error(
+        fmt::format("expires in {} s, later than a member permits", (claims.expires_at_ms() - unix_time_ms) / 1000));
   }
   return AgentClaims{claims.public_key(), claims.expires_at_ms()};
 }

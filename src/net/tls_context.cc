@@ -9,6 +9,7 @@
 #include "base/revocation.h"
 #include "net/check_allocation.h"
 #include "net/denied_keys.h"
+#include "net/endorsement.h"
 #include "net/initialize_tls.h"
 #include "os/files.h"
 #include "os/fork_blocker.h"
@@ -80,6 +81,26 @@ int load_authorities(SSL_CTX* context, std::string_view pem) {
   return 0;
 }
 
+// Without an endorser, the context is that of a client, which requires the server's host instead.
+int verify_chain(X509_STORE_CTX* verifier, void* /*argument*/) try {
+  if (X509_verify_cert(verifier) != 1) return 0;
+  if (!has_endorser(X509_STORE_CTX_get0_store(verifier)) || is_cluster_certificate(verifier)) return 1;
+  X509_STORE_CTX_set_error(verifier, X509_V_ERR_APPLICATION_VERIFICATION);
+  return 0;
+} catch (const std::bad_alloc&) {
+  X509_STORE_CTX_set_error(verifier, X509_V_ERR_OUT_OF_MEM);
+  return 0;
+}
+
+// A node accepts peers by their names.
+void require_endorser(SSL_CTX* context, const std::filesystem::path& ca_file) {
+  if (!lacks_endorser(SSL_CTX_get_cert_store(context))) return;
+  throw std::runtime_error(
+      fmt::format("{} has an external CA and no endorser, so any certificate of that CA could act as a node; run "
+                  "`clustermapd ca rotate --external-ca`, as docs/runbooks/external-ca.md describes",
+                  ca_file.string()));
+}
+
 std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mode) {
   const std::string authorities = os::read_file_despite_descriptor_limit(files.ca_file);
   const os::ForkBlocker fork_blocker;
@@ -90,6 +111,7 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
   if (mode != TlsContext::Mode::kServer) {
     SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | (verifies_peer ? SSL_VERIFY_FAIL_IF_NO_PEER_CERT : 0), nullptr);
   }
+  SSL_CTX_set_cert_verify_callback(handle, verify_chain, nullptr);
   if (SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") != 1 ||
       SSL_CTX_set_cipher_list(handle, "ECDHE+AESGCM") != 1) {
     throw std::bad_alloc();
@@ -106,6 +128,7 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, TlsContext::Mode mo
     check_loaded(SSL_CTX_use_certificate_chain_file(handle, file.c_str()), "certificate", file);
     check_loaded(SSL_CTX_use_PrivateKey_file(handle, file.c_str(), SSL_FILETYPE_PEM), "private key", file);
     check_certificate_name(SSL_CTX_get0_certificate(handle), files.required_name, file);
+    require_endorser(handle, files.ca_file);
   }
   return context;
 }
@@ -121,11 +144,11 @@ void verify_own_certificate(SSL_CTX* context, const TlsFiles& files) {
   check_loaded(
       X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context), chain),
       "certificate", files.identity_file);
-  if (X509_verify_cert(verifier.get()) == 1) return;
+  if (verify_chain(verifier.get(), nullptr) == 1) return;
   ERR_clear_error();
   throw std::runtime_error(fmt::format("the certificate in {} does not verify against {}: {}",
                                        files.identity_file.string(), files.ca_file.string(),
-                                       X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+                                       describe_verification_error(X509_STORE_CTX_get_error(verifier.get()))));
 }
 
 std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> read_alternative_names(const X509* certificate) {
@@ -204,6 +227,7 @@ void TlsContext::reload_authorities() try {
   if (contents == loaded_ca_contents_) return;
   std::shared_ptr<SSL_CTX> context = load_context({.ca_file = files_.ca_file}, mode_);
   const os::ForkBlocker fork_blocker;
+  require_endorser(context.get(), files_.ca_file);
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context_.get(), static_cast<void*>(&chain));
   check_loaded(SSL_CTX_use_cert_and_key(context.get(), SSL_CTX_get0_certificate(context_.get()),

@@ -13,6 +13,7 @@
 
 #include "base/encoding.h"
 #include "net/check_allocation.h"
+#include "net/endorsement.h"
 #include "net/tls_context.h"
 #include "os/fork_blocker.h"
 #include "os/thread_object.h"
@@ -95,7 +96,7 @@ Error make_tls_error(const SSL* session) {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
   ERR_clear_error();
   std::string message = std::string("TLS failed: ") + (reason == nullptr ? "unknown reason" : reason);
-  if (verify_result != X509_V_OK) message.append(": ").append(X509_verify_cert_error_string(verify_result));
+  if (verify_result != X509_V_OK) message.append(": ").append(describe_verification_error(verify_result));
   return {ErrorCode::kTlsError, std::move(message)};
 }
 

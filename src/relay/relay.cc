@@ -86,7 +86,7 @@ class Relay final : public feed::PublisherHost {
   std::string get_certificate_key() override { return tls_context_.get_own_identity().key_sha256; }
 
   int count_certificate_days() override {
-    return net::count_remaining_days(SSL_CTX_get0_certificate(tls_context_.get_current()));
+    return net::count_remaining_days(net::find_first_expiring_certificate(tls_context_.get_current()));
   }
 
   bool has_reload_error() override { return !tls_context_.get_reload_error().empty(); }

@@ -80,7 +80,7 @@ std::vector<TokenExpiry> list_token_expiries(const RecordReader& records) {
 }
 
 CertificateExpiries read_certificate_expiries(SSL_CTX* context) {
-  CertificateExpiries expiries{get_expiry_time_s(SSL_CTX_get0_certificate(context)), INT64_MAX};
+  CertificateExpiries expiries{get_expiry_time_s(net::find_first_expiring_certificate(context)), INT64_MAX};
   for (const X509* authority : list_authorities(context))
     expiries.authority_time_s = std::min(expiries.authority_time_s, get_expiry_time_s(authority));
   return expiries;
@@ -115,7 +115,10 @@ void check_token_expiries(const RecordReader& records, int64_t now_ms, std::vect
 }
 
 void check_certificates(SSL_CTX* context, std::vector<Warning>& warnings) {
-  check_expiry(net::count_remaining_days(SSL_CTX_get0_certificate(context)), "this member's certificate",
+  const X509* certificate = net::find_first_expiring_certificate(context);
+  check_expiry(net::count_remaining_days(certificate),
+               certificate == SSL_CTX_get0_certificate(context) ? "this member's certificate"
+                                                                : "an intermediate CA of this member's certificate",
                "run `clustermapd certificate issue` and replace the identity file; no restart is needed", warnings);
   for (const X509* authority : list_authorities(context)) {
     check_expiry(net::count_remaining_days(authority), "a CA certificate", "rotate the CA, as its runbook describes",

@@ -19,7 +19,7 @@ struct TokenExpiry {
 
 // Both are Unix times.
 struct CertificateExpiries {
-  int64_t own_time_s;
+  int64_t own_time_s;        // Of this member's certificate, or of an intermediate CA that expires before it.
   int64_t authority_time_s;  // Of the CA certificate that expires first.
 };
 

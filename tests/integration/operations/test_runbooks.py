@@ -345,7 +345,9 @@ def test_running_cluster_moves_to_an_external_ca_and_gets_a_load_balancers_name(
     site.run_runbook("rotate-ca", slice(1, None), hosts=site.format_hosts(1, 2, 3, 4, 5), relay_hosts="()")
 
     root_file = site.directory / "corporate-root.pem"
-    assert (site.cluster_directory / "ca.pem").read_text() == root_file.read_text()
+    endorser = (site.cluster_directory / "ca.pem").read_text().removeprefix(root_file.read_text())
+    assert endorser.count("BEGIN CERTIFICATE") == 1
+    assert "clustermap endorser" in subprocess.check_output(["openssl", "x509", "-subject"], input=endorser, text=True)
     site.connect_subscriber(site.hosts[5]).close()
     connection = socket.create_connection((site.hosts[1], site.port + 1))
     ssl.create_default_context(cafile=root_file).wrap_socket(connection, server_hostname="map.example.com").close()

@@ -47,7 +47,8 @@ def test_bundle_in_any_order_and_saved_on_windows_is_installed(directory):
     result = install_certificate(directory, b"\xef\xbb\xbf" + bundle.replace(b"\n", b"\r\n"))
     assert result.returncode == 0, result.stderr
     identity = (directory / "cluster/member-1/identity.pem").read_bytes()
-    assert identity.startswith(certificate + issuing + b"-----BEGIN PRIVATE KEY")
+    endorsement, _, key = identity.removeprefix(certificate + issuing).partition(b"-----END CERTIFICATE-----\n")
+    assert endorsement.startswith(b"-----BEGIN CERTIFICATE") and key.startswith(b"-----BEGIN PRIVATE KEY")
     assert "no pending request" in install_certificate(directory, bundle).stderr
 
 
