@@ -74,7 +74,7 @@ void check_responses(const RecordReader& records, const Writes& writes) {
     const std::optional<std::string_view> value = records.find_record(write.key());
     map::JsonWriter writer;
     map::write_change(writer, records, write.key(), value);
-    namer.observe_write(write);
+    namer.observe_write(write.key(), get_written_value(write));
     std::ignore = namer.format_name(write.key());
   }
 }

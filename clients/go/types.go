@@ -2832,8 +2832,8 @@ func (command SnapshotPurge) MarshalJSON() ([]byte, error) {
 	return encodeCommand("snapshot.purge", fields(command))
 }
 
-// Tell the daemons to trim a snapshot, or a range of them. An id that is already removed changes nothing. Needs
-// the role orchestrator.
+// Tell the daemons to trim a snapshot, or a range of them. An id that is already removed changes nothing. In a
+// shared pool, a token with a scope removes only the ids that it has allocated. Needs the role orchestrator.
 type SnapshotRemove struct {
 	// The pool name.
 	Pool string `json:"pool"`

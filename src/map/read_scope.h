@@ -13,7 +13,7 @@ struct Token;
 
 namespace clustermap::map {
 
-// Replaces the name of a client outside a scope. No client has this name.
+// Replaces the name of a client or a token outside a scope. Neither can have this name.
 inline constexpr std::string_view kHiddenClientName = "@other";
 
 // What a token with `scoped_reads` sees. Every read, list and watch of records by such a token goes through this class.
@@ -27,7 +27,12 @@ class ReadScope {
   bool may_contain_key(std::string_view key) const;
   // False if may_contain_key() alone decides, and the value is shown unchanged.
   bool depends_on_value(std::string_view key) const;
-  // Returns the value as the token sees it, or nullopt if the record is hidden. `records` is the unfiltered map.
+  // Whether the value also decides if the record is visible, so that a watch needs the one before a change.
+  bool needs_previous_value(std::string_view key) const;
+  // Whether the record of a client decides how its fences and namespaces appear. Otherwise its name does.
+  bool depends_on_clients() const { return client_prefix_.empty() || !pool_ids_.empty(); }
+  // Returns the value as the token sees it, or nullopt if the record is hidden. `records` is the unfiltered map that
+  // has `value`. For a published record, the result depends only on published records, so it is known for past epochs.
   std::optional<std::string> filter_value(const RecordReader& records, std::string_view key,
                                           std::string_view value) const;
   // An absent client is in the scope if its name has the token's prefix, or if the token owns its fences.
@@ -40,8 +45,9 @@ class ReadScope {
   bool contains_pool(PoolId pool_id) const;
   bool contains_client_record(std::string_view value) const;
   std::optional<std::string> filter_namespace(const RecordReader& records, std::string_view value) const;
-  // Whether the name of a client decides alone.
-  bool is_prefix_only() const { return !client_prefix_.empty() && pool_ids_.empty(); }
+  std::optional<std::string> filter_client(std::string_view value) const;
+  bool contains_fence(const RecordReader& records, std::string_view client_name, std::string_view value) const;
+  bool contains_import(std::optional<std::string_view> value) const;
 
   std::string token_name_;
   std::string client_prefix_;

@@ -13,6 +13,7 @@
 #include "module/inject.h"
 #include "module/invariants.h"
 #include "module/preview.h"
+#include "module/tenants.h"
 #include "module/token_scope.h"
 
 namespace clustermap::module {
@@ -103,6 +104,7 @@ class Execution {
     if (guards_acting_sets && HostRecords::seek_key(map::kActingGroupPrefix)) estimate.add_unknown_records();
     for (const auto& [type, fields] : commands_) {
       if (type->estimate_fuel != nullptr) type->estimate_fuel(transaction_, *fields, estimate);
+      estimate_tenant_fuel(caller_, type->name, *fields, estimate);
     }
     return estimate.get_fuel();
   }
@@ -230,7 +232,7 @@ Status run_command(const Request& request) {
   if (request.header.operation != abi::Operation::kApply) host_enter_stage(static_cast<uint32_t>(abi::Stage::kDryRun));
   host_add_fuel(is_preview ? abi::kMaxFuel : execution.compute_fuel());
   transaction.evidence = request.evidence;
-  RETURN_IF_ERROR(advance_import(transaction, *document, request.principal, caller->role));
+  RETURN_IF_ERROR(advance_import(transaction, *document, request.principal, *caller));
   RETURN_IF_ERROR(execution.apply_commands());
   RETURN_IF_ERROR(check_changes_condition(transaction, *document));
   RETURN_IF_ERROR(check_preconditions(transaction));

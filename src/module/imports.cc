@@ -2,6 +2,7 @@
 
 #include "map/keys.h"
 #include "module/bounded_records.h"
+#include "module/token_scope.h"
 
 namespace clustermap::module {
 namespace {
@@ -30,7 +31,9 @@ void append_digests(Transaction& transaction, fb::ImportT& record, std::string_v
 
 }  // namespace
 
-Status advance_import(Transaction& transaction, const JsonValue& batch, std::string_view principal, Role role) {
+Status advance_import(Transaction& transaction, const JsonValue& batch, std::string_view principal,
+                      const Caller& caller) {
+  const Role role = caller.role;
   const JsonValue* step = batch.find_member(kImportField.name);
   if (step == nullptr) return {};
   if (role == Role::kReader) return make_error(kForbidden, kImportField.name, "the role reader cannot import");
@@ -43,6 +46,11 @@ Status advance_import(Transaction& transaction, const JsonValue& batch, std::str
   }
   const auto* stored = map::find_decoded<fb::Import>(transaction, make_bounded_key(kImportCollection, id));
   fb::ImportT record = stored == nullptr ? fb::ImportT() : map::unpack_record(*stored);
+  // The errors below would show the version and the principal of a checkpoint that the token cannot read.
+  if (stored != nullptr && record.principal != principal && find_read_scope(caller)) {
+    return make_error(kFailedPrecondition, "import.id", "import ", id,
+                      " belongs to another token; another id starts a new import");
+  }
   if (record.version != step->get_number("if_version")) {
     return make_error(kVersionMismatch, "import.if_version", "the checkpoint of import ", id, " has version ",
                       record.version, ", not ", step->get_number("if_version"));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "module/commands/command.h"
 #include "module/request.h"
 #include "module/schema.h"
 #include "module/transaction.h"
@@ -30,6 +31,7 @@ inline constexpr Field kImportField{"import", kImportStep,
 
 // Applies kImportField, if `batch` has it. Returns `version_mismatch` if the checkpoint has changed, and
 // `failed_precondition` if `principal` may not continue the import.
-Status advance_import(Transaction& transaction, const JsonValue& batch, std::string_view principal, Role role);
+Status advance_import(Transaction& transaction, const JsonValue& batch, std::string_view principal,
+                      const Caller& caller);
 
 }  // namespace clustermap::module

@@ -1,5 +1,6 @@
 #include "module/pool_cleanup.h"
 
+#include "base/section.h"
 #include "map/placement.h"
 #include "map/pool_cleanup.h"
 #include "map/snapshots.h"
@@ -8,6 +9,7 @@
 #include "module/indexes.h"
 #include "module/invariants.h"
 #include "module/map_limits.h"
+#include "module/snapshot_tenants.h"
 
 namespace clustermap::module {
 namespace {
@@ -55,11 +57,15 @@ Status revoke_grant(Transaction& transaction, std::string_view client_key, PoolI
 }
 
 // Deletes as many as the request has room for.
-Status delete_removed_snapshots(Transaction& transaction, PoolId pool_id) {
+Status delete_snapshot_ranges(Transaction& transaction, std::string_view prefix) {
   Status status;
-  transaction.scan_records(map::make_removed_snapshot_prefix(pool_id), {}, [&](std::string_view key, std::string_view) {
+  transaction.scan_records(prefix, {}, [&](std::string_view key, std::string_view) {
     if (!has_cleanup_room(transaction)) return false;
-    status = transaction.delete_record(key);
+    if (get_section(key) == Section::kSystem) {
+      transaction.send_write(key, std::nullopt);
+    } else {
+      status = transaction.delete_record(key);
+    }
     return static_cast<bool>(status);
   });
   return status;
@@ -87,9 +93,11 @@ Status clean_up_pool(Transaction& transaction, PoolId pool_id, uint32_t first_pg
   if (pool == nullptr) {
     if (has_cleanup_room(transaction)) RETURN_IF_ERROR(revoke_grants(transaction, pool_id));
     if (transaction.seek_key(make_grant_index_prefix(pool_id))) return schedule_cleanup(transaction, pool_id, 0);
-    RETURN_IF_ERROR(delete_removed_snapshots(transaction, pool_id));
-    if (transaction.seek_key(map::make_removed_snapshot_prefix(pool_id)))
-      return schedule_cleanup(transaction, pool_id, 0);
+    for (const std::string& prefix :
+         {map::make_removed_snapshot_prefix(pool_id), make_snapshot_tenant_prefix(pool_id)}) {
+      RETURN_IF_ERROR(delete_snapshot_ranges(transaction, prefix));
+      if (transaction.seek_key(prefix)) return schedule_cleanup(transaction, pool_id, 0);
+    }
   }
   Status status;
   std::optional<uint32_t> next_pg;

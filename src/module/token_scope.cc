@@ -22,10 +22,6 @@ std::string make_fence_owner_key(std::string_view client_name) {
   return concatenate_text(map::kFenceOwnerPrefix, client_name);
 }
 
-bool is_live_owner(const RecordReader& records, std::string_view token_name) {
-  return !token_name.empty() && records.find_record(make_owner_key(token_name));
-}
-
 // A client's mask is 0 for all sections.
 bool has_access_section(SectionMask sections) { return sections == 0 || (sections & to_mask(Section::kAccess)) != 0; }
 
@@ -41,7 +37,14 @@ Status check_pools(const RecordReader& records, const fb::Token& token, const fb
                    const JsonValue& fields) {
   if (token.pool_ids() == nullptr) return {};
   if (client != nullptr) {
-    for (const PoolId pool_id : map::list_client_pools(*client)) {
+    const auto pool_ids = map::list_client_pools(*client);
+    // As for reads, a client without pools would otherwise be in the scope of every token.
+    if (pool_ids.empty() && to_view(token.client_prefix()).empty() &&
+        to_view(client->owner()) != to_view(token.name())) {
+      return make_error(kForbidden, "", "client ", to_view(client->name()), " has no pool, and token ",
+                        to_view(token.name()), " does not own it; an operator sets `owner` with client.grant");
+    }
+    for (const PoolId pool_id : pool_ids) {
       if (is_pool_in_scope(token, pool_id)) continue;
       return make_error(kForbidden, "", "client ", to_view(client->name()), " has a grant outside the pools of token ",
                         to_view(token.name()));
@@ -80,21 +83,24 @@ Status check_agent_is_new(const RecordReader& records, const JsonValue& fields) 
                     " has an agent, and replacing its key or rack requires the role admin");
 }
 
-// The map does not know whose snapshot an id is, so a token for some clients cannot remove or skip any.
-Status check_snapshot_scope(const RecordReader& records, const fb::Token& token, std::string_view type_name,
-                            const JsonValue& fields) {
+// module/snapshot_tenants.h limits the removals.
+Status check_snapshot_scope(const RecordReader& records, const fb::Token& token, const JsonValue& fields) {
   const fb::Pool* pool = find_pool(records, fields.get_text("pool"));
   if (pool != nullptr && !is_pool_in_scope(token, pool->id())) {
     return make_error(kForbidden, "pool", "pool ", to_view(pool->name()), " is not among the pools of token ",
                       to_view(token.name()));
   }
-  if (to_view(token.client_prefix()).empty() || (type_name == "snapshot.allocate" && !fields.has_member("min_id")))
-    return {};
-  return make_error(kForbidden, "", "token ", to_view(token.name()), " is limited to some clients, and this ",
-                    type_name, " can concern the snapshots of others; use a token without a client_prefix");
+  if (to_view(token.client_prefix()).empty() || !fields.has_member("min_id")) return {};
+  return make_error(
+      kForbidden, "", "token ", to_view(token.name()),
+      " is limited to some clients, and min_id skips the snapshot ids of all; use a token without a client_prefix");
 }
 
 }  // namespace
+
+bool is_live_owner(const RecordReader& records, std::string_view token_name) {
+  return !token_name.empty() && records.find_record(make_owner_key(token_name));
+}
 
 bool is_pool_in_scope(const fb::Token& token, PoolId pool_id) {
   const auto* ids = token.pool_ids();
@@ -110,7 +116,7 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
   if (caller.role == Role::kEnroller) return check_agent_is_new(records, fields);
   if (caller.role != Role::kOrchestrator) return {};
   const fb::Token& token = *caller.token;
-  if (type_name.starts_with("snapshot.")) return check_snapshot_scope(records, token, type_name, fields);
+  if (type_name.starts_with("snapshot.")) return check_snapshot_scope(records, token, fields);
   const std::string_view prefix = to_view(token.client_prefix());
   const std::string_view field = type_name.starts_with("client.") ? "name" : "client";
   const std::string_view name = fields.get_text(field);
@@ -144,6 +150,10 @@ Status check_token_scope(const RecordReader& records, const Caller& caller, std:
     return make_error(kForbidden, field, "client ", name, " receives the access section, and token ",
                       to_view(token.name()), " has scoped_reads; use client.grant, which removes that section");
   }
+  // A grant takes over the fences of an absent client, which the token could then lift.
+  if (client == nullptr && type_name == "client.grant" &&
+      records.find_record(concatenate_text(kFencePoolsPrefix, name)))
+    RETURN_IF_ERROR(check_fence_pools(records, caller, name));
   return check_pools(records, token, client, fields);
 }
 
@@ -198,13 +208,18 @@ void keep_fence_owner(Transaction& transaction, std::string_view client_name) {
   transaction.send_write(make_fence_owner_key(client_name), client->owner()->str());
 }
 
-void assign_fence_owner(Transaction& transaction, const Caller& caller, std::string_view client_name) {
-  if (transaction.find_record(map::make_client_key(client_name)) || has_instance_fences(transaction, client_name))
-    return;
+std::string assign_fence_owner(Transaction& transaction, const Caller& caller, std::string_view client_name) {
+  if (const auto value = transaction.find_record(map::make_client_key(client_name))) {
+    const auto* client = map::decode_record<fb::Client>(*value);
+    return std::string(client == nullptr ? "" : to_view(client->owner()));
+  }
+  if (has_instance_fences(transaction, client_name))
+    return std::string(transaction.find_record(make_fence_owner_key(client_name)).value_or(""));
   const auto owner = caller.role == Role::kOrchestrator
                          ? to_view(caller.token->name())
                          : transaction.find_record(make_bounded_key(kFormerOwnerCollection, client_name));
   if (owner) transaction.send_write(make_fence_owner_key(client_name), std::string(*owner));
+  return std::string(owner.value_or(""));
 }
 
 void release_fence_owner(Transaction& transaction, std::string_view client_name) {

@@ -9,6 +9,8 @@ namespace clustermap::module {
 // Replaces the owner of fences that may have changed during a rollback. No token has this name.
 inline constexpr std::string_view kUnknownFenceOwner = "@unknown";
 
+// Whether the token `token_name` exists and owns the clients that name it.
+bool is_live_owner(const RecordReader& records, std::string_view token_name);
 bool is_pool_in_scope(const fb::Token& token, PoolId pool_id);
 // Returns nullopt if `caller` may read everything. Dry runs and error messages are reads too.
 std::optional<map::ReadScope> find_read_scope(const Caller& caller);
@@ -34,8 +36,8 @@ Status assign_client_owner(Transaction& transaction, const Caller& caller, const
 // The fences of an absent client belong to its last owner, or else to the orchestrator that added the first of them.
 // Call before the client is deleted.
 void keep_fence_owner(Transaction& transaction, std::string_view client_name);
-// Call before `caller` adds a fence of an instance.
-void assign_fence_owner(Transaction& transaction, const Caller& caller, std::string_view client_name);
+// Call before `caller` adds a fence of an instance. Returns the owner of the client or its fences, which may be empty.
+std::string assign_fence_owner(Transaction& transaction, const Caller& caller, std::string_view client_name);
 // Call after a fence of an instance is deleted.
 void release_fence_owner(Transaction& transaction, std::string_view client_name);
 

@@ -2,11 +2,13 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/evidence.h"
+#include "base/ids.h"
 #include "base/result.h"
 #include "map/record_codec.h"
 #include "module/abi.h"
@@ -61,6 +63,8 @@ class Transaction : public HostRecords {
   std::vector<uint64_t> snapshot_ids;
   // See module/instance_fences.h. By client, a lower bound of the keys of its fences, or nullopt if it has none.
   std::map<std::string, std::optional<std::string>, std::less<>> fence_key_bounds;
+  // See module/tenants.h. The pools in which only clients of the caller have namespaces.
+  std::set<PoolId> unshared_pool_ids;
 
  private:
   const abi::InputHeader& header_;

@@ -4,6 +4,7 @@
 
 #include "base/encoding.h"
 #include "base/features.h"
+#include "base/record_format.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "module/indexes.h"
@@ -126,7 +127,8 @@ Result<RecordSet> TestMap::migrate_records(abi::MigrationHeader formats) {
 
 pb::InvocationResult TestMap::check_map() {
   pb::InvocationResult result = run_operation(abi::Operation::kCheckMap);
-  const auto rebuilt = migrate_records();
+  auto rebuilt = migrate_records({6, 6});
+  if (rebuilt && !has_record_format_6(records)) rebuilt->delete_record(kRecordFormat6Key);
   if (result.has_error() ||
       (rebuilt && rebuilt->get_section_digest(Section::kSystem) == records.get_section_digest(Section::kSystem))) {
     return result;

@@ -40,6 +40,7 @@ class Checkpoint:
         self._client = client
         self._file = file
         self._is_named = is_named
+        self._is_foreign = False  # The service has said that the id belongs to another principal.
         self._version = item["version"] if item else 0
         self._is_closed = bool(item and item["closed"])
         self._incomplete_file_digests = _list_incomplete_files(item) if item else []
@@ -70,16 +71,25 @@ class Checkpoint:
 
     def reload(self) -> "Checkpoint":
         """Call it after CheckpointChangedError."""
-        if not (self._version or self._is_named):
-            return find_checkpoint(self._client, self._file, list_checkpoints(self._client) or [])
-        return Checkpoint(self._client, self._file, self.id, read_checkpoint(self._client, self.id), self._is_named)
+        if self._version or self._is_named:
+            item = read_checkpoint(self._client, self.id)
+            return Checkpoint(self._client, self._file, self.id, item, self._is_named)
+        items = list_checkpoints(self._client) or []
+        if any(item["id"] == self.id for item in items):
+            return find_checkpoint(self._client, self._file, items)
+        # A token with scoped_reads lists only its own imports, so it needs an id that no other file gets.
+        id_prefix = f"import-{self._file.file_digest.encode().hex()}"
+        if not self._is_foreign or self.id.startswith(id_prefix):
+            raise UsageError(f"import {self.id} exists, and this token cannot read it; pass a new --request-id")
+        return find_checkpoint(self._client, self._file, items, id_prefix)
 
     def _submit_step(self, command: Any, step: dict[str, Any]) -> Any:
         step = step | {"id": self.id, "if_version": self._version, "takes_over": self._is_named}
         try:
             result = self._client.submit_command(command | {"import": step})
         except RejectedError as error:
-            if error.field == "import.if_version":
+            self._is_foreign = error.field == "import.id" and not (self._version or self._is_named)
+            if error.field == "import.if_version" or self._is_foreign:
                 raise CheckpointChangedError from error
             raise
         self._version = result["log_index"]
@@ -156,7 +166,7 @@ def _list_applied_digests(file: ImportFile, item: Any) -> list[str]:
     return digests
 
 
-def find_checkpoint(client: Client, file: ImportFile, items: list[Any]) -> Checkpoint:
+def find_checkpoint(client: Client, file: ImportFile, items: list[Any], id_prefix: str = "import") -> Checkpoint:
     """Returns the import that `file` resumes, or a new one. `items` are all checkpoints.
 
     Raises UsageError if `file` has a command of an incomplete import, and may be either its edit or a new import.
@@ -190,5 +200,5 @@ def find_checkpoint(client: Client, file: ImportFile, items: list[Any]) -> Check
             f"checkpoint close {item['id']}`"
         )
     # Every run takes the next number, so only one of them, or one delayed request, applies its first batch under it.
-    numbers = [int(match[1]) for item in items if (match := re.fullmatch(r"import-(\d{1,18})", item["id"]))]
-    return Checkpoint(client, file, f"import-{max(numbers, default=0) + 1}", None, is_named=False)
+    numbers = [int(match[1]) for item in items if (match := re.fullmatch(id_prefix + r"-(\d{1,18})", item["id"]))]
+    return Checkpoint(client, file, f"{id_prefix}-{max(numbers, default=0) + 1}", None, is_named=False)

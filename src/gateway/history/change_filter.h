@@ -25,7 +25,18 @@ struct ChangeFilter {
   bool is_empty() const { return kinds.empty() && name.empty() && prefix.empty() && !scope; }
   bool matches_key(std::string_view key) const { return !scope || scope->may_contain_key(key); }
   // Whether the scope needs the record's values, before and after the change.
-  bool needs_values(std::string_view key) const { return scope && matches_key(key) && scope->depends_on_value(key); }
+  bool needs_values(std::string_view key) const {
+    return scope && matches_key(key) && scope->needs_previous_value(key);
+  }
+  // Whether a change of a client can change how a selected fence or namespace appears.
+  bool needs_past_clients() const {
+    return scope && scope->depends_on_clients() && (matches_kind("blocklist") || matches_kind("namespace"));
+  }
+  // Returns `value` as the scope shows it in `records`.
+  std::optional<std::string> filter_value(const RecordReader& records, std::string_view key,
+                                          std::optional<std::string_view> value) const {
+    return scope && value ? scope->filter_value(records, key, *value) : std::optional<std::string>(value);
+  }
   bool matches_kind(std::string_view kind) const { return kinds.empty() || kinds.contains(kind); }
   bool matches_name(std::string_view text) const {
     return text.starts_with(prefix) && text.starts_with(name) &&

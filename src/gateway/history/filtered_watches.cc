@@ -73,7 +73,7 @@ void FilteredWatches::handle_delta(const pb::EpochDelta& delta) {
   pools->enter_epoch(delta);
   RecordNamer namer(*pools);
   for (const pb::Write& write : delta.writes()) {
-    namer.observe_write(write);
+    namer.observe_write(write.key(), get_written_value(write));
     const map::ItemType* type = map::find_item_type(write.key());
     epoch.changes.push_back({type == nullptr ? "" : type->kind, namer.format_name(write.key()),
                              write.key().starts_with(map::kPoolPrefix) ? pools->find_replaced_name(write.key()) : "",

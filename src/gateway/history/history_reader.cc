@@ -5,21 +5,21 @@
 namespace clustermap::gateway {
 
 void HistoryReader::serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request, Renderer render,
-                               FollowUp make_second_request) {
+                               FollowUp add_reply) {
   const auto [queue, is_new] = queues_.try_emplace(exchange->caller.principal);
-  queue->second.push_back({exchange, std::move(request), std::move(render), std::move(make_second_request)});
+  queue->second.push_back({exchange, std::move(request), std::move(render), std::move(add_reply)});
   if (is_new) start_read(queue);
 }
 
-void HistoryReader::start_read(Queues::iterator queue, std::optional<pb::ReplicaEvent> first_reply) {
+void HistoryReader::start_read(Queues::iterator queue) {
   Read& read = queue->second.front();
-  const auto handle_reply = [this, queue, &read, first_reply = std::move(first_reply)](pb::ReplicaEvent& reply) {
+  const auto handle_reply = [this, queue, &read](pb::ReplicaEvent& reply) {
     if (reply.has_error()) return finish_read(queue, make_error_response(*read.exchange, 503, reply.error()));
-    if (!first_reply && read.make_second_request) {
-      read.request = read.make_second_request(reply);
-      if (read.request) return start_read(queue, std::move(reply));
+    if (read.add_reply) {
+      read.request = read.add_reply(read.result, reply);
+      if (read.request) return start_read(queue);
+      reply = std::move(read.result);
     }
-    if (first_reply) reply.MergeFrom(*first_reply);
     background_.run_task(std::bind_front(std::move(read.render), std::move(reply)),
                          std::bind_front(&HistoryReader::finish_read, this, queue));
   };

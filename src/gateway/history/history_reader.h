@@ -14,16 +14,16 @@ class HistoryReader {
  public:
   // Runs on the background thread, so it must use only what it owns.
   using Renderer = std::function<Response(const pb::ReplicaEvent& reply)>;
-  // Returns a further request, if the first reply shows that `Renderer` needs one.
-  using FollowUp = std::function<std::optional<pb::ReplicaRequest>(const pb::ReplicaEvent& first_reply)>;
+  // Adds `reply` to `result`, which is empty at first. Returns a further request if `Renderer` needs one.
+  using FollowUp = std::function<std::optional<pb::ReplicaRequest>(pb::ReplicaEvent& result, pb::ReplicaEvent& reply)>;
 
   HistoryReader(ReplicaClient& replica, net::BackgroundThread& background)
       : replica_(replica), background_(background) {}
 
   // Sends `request` to the replica and responds with what `render` makes of the reply. Without a request, the reply is
-  // empty. After a second request, `render` gets the merge of both replies.
+  // empty. With `add_reply`, `render` gets its result.
   void serve_read(const ExchangePtr& exchange, std::optional<pb::ReplicaRequest> request, Renderer render,
-                  FollowUp make_second_request = {});
+                  FollowUp add_reply = {});
   // Sends a request for one result to the replica. A principal has one of these in progress too, beside its read, so
   // that the retry of a command does not wait for its watches.
   void send_lookup(const std::string& principal, pb::ReplicaRequest request, ReplicaClient::ReplyHandler on_reply);
@@ -38,11 +38,12 @@ class HistoryReader {
     ExchangePtr exchange;
     std::optional<pb::ReplicaRequest> request;
     Renderer render;
-    FollowUp make_second_request;
+    FollowUp add_reply;
+    pb::ReplicaEvent result{};
   };
   using Queues = std::map<std::string, std::deque<Read>>;
 
-  void start_read(Queues::iterator queue, std::optional<pb::ReplicaEvent> first_reply = {});
+  void start_read(Queues::iterator queue);
   void finish_read(Queues::iterator queue, Response response);
   void start_lookup(LookupQueues::iterator queue);
 

@@ -10,10 +10,9 @@
 
 namespace clustermap::gateway {
 
-void RecordNamer::observe_write(const pb::Write& write) {
-  if (!write.key().starts_with(map::kPoolPrefix)) return;
-  if (const auto* pool = map::decode_record<fb::Pool>(write.value()))
-    past_pool_names_[pool->id()] = pool->name()->str();
+void RecordNamer::observe_write(std::string_view key, std::optional<std::string_view> value) {
+  if (!value || !key.starts_with(map::kPoolPrefix)) return;
+  if (const auto* pool = map::decode_record<fb::Pool>(*value)) past_pool_names_[pool->id()] = pool->name()->str();
 }
 
 std::string RecordNamer::format_pool_name(PoolId id, bool prefers_current_name) const {

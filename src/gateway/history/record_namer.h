@@ -15,7 +15,7 @@ class RecordNamer {
   explicit RecordNamer(const RecordReader& records) : records_(records) {}
 
   // Call it for the values before the first change, and for each change in order. It learns the names of pools.
-  void observe_write(const pb::Write& write);
+  void observe_write(std::string_view key, std::optional<std::string_view> value);
   std::string format_name(std::string_view key) const;
 
  private:

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/encoding.h"
+#include "gateway/history/epoch_read.h"
 #include "gateway/history/record_namer.h"
+#include "gateway/history/visible_changes.h"
 #include "gateway/routes/routes.h"
 #include "map/keys.h"
 #include "map/record_json.h"
@@ -24,8 +26,11 @@ struct EpochQuery {
   bool has_current_pool_names = false;  // Otherwise each pool has the name that it had in the epoch.
   net::Clock::time_point deadline{};    // Of the wait for the first matching epoch.
 
-  // FilteredWatches has the names that the pools had in each epoch.
-  bool is_indexed() const { return !filter.is_empty() && !has_current_pool_names; }
+  // FilteredWatches has the names that the pools had in each epoch, and only the written records.
+  bool is_indexed() const { return !filter.is_empty() && !has_current_pool_names && !filter.needs_past_clients(); }
+  EpochRead make_read(EpochNumber first_epoch, const EpochState& state) const {
+    return {first_epoch, state.epoch, filter, detail != Detail::kSummary, detail == Detail::kPreviousItems};
+  }
 };
 
 // Describes the consecutive epochs of one page. The changes of one epoch can be megabytes, so they are written as text
@@ -34,18 +39,12 @@ class EpochWriter {
  public:
   EpochWriter(const RecordReader& current_records, PastPools& pools, const EpochQuery& query,
               const pb::HistoryPage& page)
-      : current_records_(current_records),
+      : past_records_(current_records, page),
         pools_(pools),
         records_(query.has_current_pool_names ? current_records : pools),
         query_(query),
         namer_(records_) {
-    for (const std::string& section : page.previous_records()) {
-      pb::WriteSet write_set;
-      if (!write_set.ParseFromString(section)) continue;
-      for (const pb::Write& write : write_set.writes()) {
-        if (previous_values_.try_emplace(write.key(), get_written_value(write)).second) namer_.observe_write(write);
-      }
-    }
+    for (const auto& [key, value] : past_records_.get_rewound_values()) namer_.observe_write(key, value);
   }
 
   // Returns a JSON object, or nullopt if the filter of a list selects no change of `delta`.
@@ -54,16 +53,10 @@ class EpochWriter {
     pools_.enter_epoch(delta);
     map::JsonWriter writer;
     writer.begin_array();
-    for (const pb::Write& write : delta.writes()) {
-      namer_.observe_write(write);
-      const auto previous = previous_values_.find(write.key());
-      const bool has_previous = previous != previous_values_.end();
-      if (matches_kinds(write.key()) && query_.filter.matches_key(write.key())) {
-        const std::string name = namer_.format_name(write.key());
-        if (matches_name(write.key(), name))
-          write_visible_change(writer, write, name, has_previous ? &previous->second : nullptr);
-      }
-      if (has_previous) previous->second = get_written_value(write);
+    for (const pb::Write& write : delta.writes()) namer_.observe_write(write.key(), get_written_value(write));
+    for (const VisibleChange& change : collect_visible_changes(query_.filter, delta, past_records_)) {
+      const std::string name = namer_.format_name(change.key);
+      if (matches_name(change.key, name)) write_change(writer, change, name);
     }
     writer.end_array();
     if (query_.is_list && !query_.filter.is_empty() && writer.get_text() == "[]") return std::nullopt;
@@ -77,7 +70,9 @@ class EpochWriter {
     writer.begin_array();
     for (const int index : indexes) {
       const pb::Write& write = epoch.delta.writes(index);
-      write_change(writer, write.key(), get_written_value(write), epoch.changes[index].name, nullptr);
+      write_change(writer,
+                   {write.key(), query_.filter.filter_value(past_records_, write.key(), get_written_value(write))},
+                   epoch.changes[index].name);
     }
     writer.end_array();
     return format_changes(epoch.delta, writer);
@@ -93,73 +88,43 @@ class EpochWriter {
     return format_summary(delta).append(R"(,"changes":)").append(changes.get_text()) + '}';
   }
 
-  bool matches_kinds(std::string_view key) const {
-    const map::ItemType* type = map::find_item_type(key);
-    return query_.filter.matches_kind(type == nullptr ? "" : type->kind);
-  }
-
   // The rename of a pool matches by both names.
   bool matches_name(std::string_view key, std::string_view name) const {
     return query_.filter.matches_name(name) ||
            (key.starts_with(map::kPoolPrefix) && query_.filter.matches_name(pools_.find_replaced_name(key)));
   }
 
-  // A record that enters or leaves the scope of the query is created or deleted.
-  void write_visible_change(map::JsonWriter& writer, const pb::Write& write, std::string_view name,
-                            const std::optional<std::string>* previous_value) const {
-    const std::string& key = write.key();
-    if (!query_.filter.needs_values(key))
-      return write_change(writer, key, get_written_value(write), name, previous_value);
-    const auto filter_value = [&](const auto& value) {
-      return value ? query_.filter.scope->filter_value(current_records_, key, *value) : std::nullopt;
-    };
-    const std::optional<std::string> value = filter_value(get_written_value(write));
-    const auto visible_previous_value = previous_value == nullptr ? std::nullopt : filter_value(*previous_value);
-    if (value || visible_previous_value) write_change(writer, key, value, name, &visible_previous_value);
-  }
-
-  void write_change(map::JsonWriter& writer, std::string_view key, std::optional<std::string_view> value,
-                    std::string_view name, const std::optional<std::string>* previous_value) const {
+  void write_change(map::JsonWriter& writer, const VisibleChange& change, std::string_view name) const {
     writer.begin_object();
-    map::write_change_fields(writer, records_, key, value);
+    map::write_change_fields(writer, records_, change.key, change.value);
     writer.write_field("name", name);
-    if (query_.detail == Detail::kPreviousItems && previous_value != nullptr) {
+    if (query_.detail == Detail::kPreviousItems && change.has_previous_value) {
       writer.write_key("previous_item");
-      *previous_value ? map::write_item(writer, records_, key, **previous_value) : writer.write_value(std::nullopt);
+      change.previous_value ? map::write_item(writer, records_, change.key, *change.previous_value)
+                            : writer.write_value(std::nullopt);
     }
     writer.end_object();
   }
 
-  const RecordReader& current_records_;
+  PastRecords past_records_;  // Before the next epoch.
   PastPools& pools_;
   const RecordReader& records_;  // Supplies pool names.
   const EpochQuery& query_;
   RecordNamer namer_;
-  // By key, before the next epoch. Nullopt means that the record did not exist.
-  std::map<std::string, std::optional<std::string>> previous_values_;
 };
-
-// The key of a pool has only its id, so the name of a deleted one needs the previous values too. So does a scope.
-std::optional<pb::ReplicaRequest> make_rewind_request(EpochNumber first_epoch, const EpochQuery& query,
-                                                      const pb::ReplicaEvent& reply) {
-  const auto needs_previous_values = [&query](const pb::EpochDelta& delta) {
-    return std::ranges::any_of(delta.writes(), [&query](const pb::Write& write) {
-      return (!write.has_value() && write.key().starts_with(map::kPoolPrefix)) ||
-             query.filter.needs_values(write.key());
-    });
-  };
-  if (query.detail == Detail::kSummary ||
-      (query.detail == Detail::kChanges && std::ranges::none_of(reply.epochs().deltas(), needs_previous_values))) {
-    return std::nullopt;
-  }
-  pb::ReplicaRequest request = make_epochs_request(first_epoch, query.limit);
-  request.mutable_get_epochs()->set_rewinds(true);
-  return request;
-}
 
 Error make_trimmed_error(EpochNumber epoch, EpochNumber oldest_epoch) {
   return {ErrorCode::kEpochTrimmed,
           fmt::format("epoch {} is no longer retained; the oldest on this member is {}", epoch, oldest_epoch)};
+}
+
+Status check_page(const EpochRead& read, const pb::HistoryPage& page) {
+  if (read.first_epoch < page.oldest_epoch()) return make_trimmed_error(read.first_epoch, page.oldest_epoch());
+  if (read.first_epoch > read.current_epoch || read.has_needed_records(page)) return {};
+  return Error{
+      ErrorCode::kEpochTrimmed,
+      fmt::format("too much has changed since epoch {} to apply the token's scope to it; list the records again",
+                  read.first_epoch)};
 }
 
 Response render_page(const EpochState& state, bool is_stale, std::span<const std::string> items, EpochNumber next_epoch,
@@ -173,21 +138,18 @@ Response render_page(const EpochState& state, bool is_stale, std::span<const std
 Response render_epochs(const EpochState& state, bool is_stale, EpochNumber first_epoch, const EpochQuery& query,
                        const std::shared_ptr<std::optional<EpochNumber>>& resume_epoch, PastPools& pools,
                        const pb::ReplicaEvent& reply) {
-  const EpochNumber oldest_epoch = reply.epochs().oldest_epoch();
-  if (first_epoch < oldest_epoch) {
-    return make_lookup_error_response(make_trimmed_error(first_epoch, oldest_epoch), is_stale);
-  }
+  if (const Status status = check_page(query.make_read(first_epoch, state), reply.epochs()); !status)
+    return make_lookup_error_response(status.error(), is_stale);
   std::vector<std::string> items;
   EpochWriter writer(state.records, pools, query, reply.epochs());
   uint64_t count = 0;
   for (const pb::EpochDelta& delta : reply.epochs().deltas()) {
-    // The next page starts where the previous values end.
-    if (delta.epoch() > state.epoch || (count > 0 && count == reply.epochs().rewound_count())) break;
+    if (delta.epoch() > state.epoch) break;
     if (auto item = writer.describe_epoch(delta)) items.push_back(std::move(*item));
     ++count;
   }
   if (items.empty() && count > 0 && !pools.is_incomplete()) *resume_epoch = first_epoch + count;
-  return render_page(state, is_stale, items, first_epoch + count, oldest_epoch);
+  return render_page(state, is_stale, items, first_epoch + count, reply.epochs().oldest_epoch());
 }
 
 // Returns nullopt if the page needs the replica's history, or its first epoch is large.
@@ -239,7 +201,7 @@ void read_epochs(const HistoryServices& services, const ExchangePtr& exchange, c
       [render, pools, state = services.replica.get_state()](const pb::ReplicaEvent& reply) {
         return render(state, *pools, reply);
       },
-      std::bind_front(make_rewind_request, first_epoch, query));
+      std::bind_front(&EpochRead::add_reply, query.make_read(first_epoch, services.replica.get_state())));
 }
 
 void wait_for_epochs(const HistoryServices& services, const ExchangePtr& exchange, const EpochQuery& query,
@@ -351,9 +313,8 @@ void handle_get_epoch(const HistoryServices& services, const ExchangePtr& exchan
       services, exchange, query, epoch,
       [epoch, query, is_stale = exchange->is_stale](const EpochState& state, PastPools& pools,
                                                     const pb::ReplicaEvent& reply) {
-        if (epoch < reply.epochs().oldest_epoch()) {
-          return make_lookup_error_response(make_trimmed_error(epoch, reply.epochs().oldest_epoch()), is_stale);
-        }
+        if (const Status status = check_page(query.make_read(epoch, state), reply.epochs()); !status)
+          return make_lookup_error_response(status.error(), is_stale);
         if (reply.epochs().deltas().empty() || epoch > state.epoch) {
           return make_lookup_error_response(
               {ErrorCode::kNotFound,

@@ -102,7 +102,7 @@ Status add_entry(Transaction& transaction, const Command& command) {
     }
   }
   if (!entry.address.empty()) RETURN_IF_ERROR(check_range_safety(transaction, command, entry.address));
-  if (!entry.client.empty()) assign_fence_owner(transaction, command.caller, entry.client);
+  if (!entry.client.empty()) entry.owner = assign_fence_owner(transaction, command.caller, entry.client);
   register_instance_fence(transaction, entry.client, key);
   return transaction.put_record(key, entry);
 }

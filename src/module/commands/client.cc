@@ -7,6 +7,7 @@
 #include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
 #include "module/instance_fences.h"
+#include "module/tenants.h"
 #include "module/token_scope.h"
 
 namespace clustermap::module {
@@ -57,6 +58,12 @@ Result<fb::ClientT> load_client(const RecordReader& records, const Command& comm
   return map::unpack_record(*record);
 }
 
+// Call when the command gives a key to `client`, which exists.
+Status claim_existing_grants(Transaction& transaction, const Command& command, fb::ClientT& client) {
+  const auto* previous = map::find_decoded<fb::Client>(transaction, map::make_client_key(client.name));
+  return claim_pool_grants(transaction, command.caller, previous, client);
+}
+
 Status grant_client(Transaction& transaction, const Command& command) {
   fb::ClientT client;
   client.name = command.fields.get_text("name");
@@ -85,6 +92,7 @@ Status grant_client(Transaction& transaction, const Command& command) {
     client.instance_keys = std::move(retained.instance_keys);
     RETURN_IF_ERROR(check_keys_are_distinct(client, "public_keys"));
   }
+  RETURN_IF_ERROR(claim_pool_grants(transaction, command.caller, previous, client));
   if (previous == nullptr) release_fence_pools(transaction, client.name);
   RETURN_IF_ERROR(assign_client_owner(transaction, command.caller, previous, client));
   if (const std::string_view owner = command.fields.get_text("owner", client.owner); owner != client.owner) {
@@ -126,6 +134,7 @@ Status assign_client(Transaction& transaction, const Command& command) {
   const std::string_view host = command.fields.get_text("host");
   if (!host.empty()) RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kLocationFences));
   RETURN_IF_ERROR(update_instance_keys(transaction, restrict_force(command), *client));
+  if (command.fields.has_member("instance_keys")) RETURN_IF_ERROR(claim_existing_grants(transaction, command, *client));
   update_writer_index(*client, previous_ids);
   RETURN_IF_ERROR(update_locations(transaction, *client, previous_ids, host));
   return transaction.put_record(map::make_client_key(client->name), *client);
@@ -136,6 +145,7 @@ Status set_client_keys(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(client);
   assign_public_keys(*client, command);
   RETURN_IF_ERROR(check_keys_are_distinct(*client, "public_keys"));
+  RETURN_IF_ERROR(claim_existing_grants(transaction, command, *client));
   return transaction.put_record(map::make_client_key(client->name), *client);
 }
 

@@ -11,6 +11,7 @@
 #include "module/commands/table.h"
 #include "module/host_summary.h"
 #include "module/pool_cleanup.h"
+#include "module/snapshot_tenants.h"
 #include "module/snapshots.h"
 
 namespace clustermap::module {
@@ -280,6 +281,7 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   if (is_update) return;
   estimate.add_records(make_grant_index_prefix(pool_id));
   estimate.add_records(map::make_removed_snapshot_prefix(pool_id));
+  estimate.add_records(make_snapshot_tenant_prefix(pool_id));
   if (HostRecords::seek_key(map::make_namespace_key(pool_id, ""))) estimate.add_unknown_records();
   estimate.add_records(map::make_attribute_key(make_pool_scope(pool_id)));
 }

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "module/commands/table.h"
+#include "module/snapshot_tenants.h"
 #include "module/snapshots.h"
 
 namespace clustermap::module {
@@ -39,6 +40,7 @@ Status allocate_snapshot(Transaction& transaction, const Command& command) {
                       ", above which a restore could repeat it; allocate one id in each request");
   }
   transaction.snapshot_ids.push_back(counter->last_id);
+  record_snapshot_tenant(transaction, command.caller, counter->pool_id, counter->last_id);
   return store_snapshot_counter(transaction, *counter);
 }
 
@@ -59,6 +61,7 @@ Status remove_snapshots(Transaction& transaction, const Command& command) {
                       command.fields.get_text("pool"), " has not allocated snapshot id ", last_id, "; its last_id is ",
                       counter->last_id);
   }
+  RETURN_IF_ERROR(release_snapshot_ids(transaction, command.caller, pool_id, first_id, last_id));
   fb::RemovedSnapshotRangeT merged{.pool_id = pool_id, .first_id = first_id, .last_id = last_id};
   std::vector<uint64_t> merged_last_ids;
   bool is_already_removed = false;
@@ -107,7 +110,7 @@ Status purge_snapshots(Transaction& transaction, const Command& command) {
 void estimate_removed_range_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
   if (!fields.has_member("id") || fields.has_member("last_id")) return estimate.add_unknown_records();
   // The removal of one id merges at most two ranges, but its seeks pay for those that the batch has deleted.
-  estimate.add_references(8);
+  estimate.add_references(12);
   estimate.add_unknown_batch_records();
 }
 
@@ -139,7 +142,9 @@ constexpr CommandType kSnapshotTypes[] = {
     {.name = "snapshot.remove",
      .role = Role::kOrchestrator,
      .summary = "Tell the daemons to trim a snapshot, or a range of them",
-     .details = "An id that is already removed changes nothing",
+     .details =
+         "An id that is already removed changes nothing. In a shared pool, a token with a scope removes only the ids "
+         "that it has allocated",
      .consequence = "makes the daemons delete the data of those snapshots",
      .fields = kSnapshotRemoveFields,
      .example = R"({"pool": "volumes", "id": 1})",

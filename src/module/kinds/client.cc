@@ -3,6 +3,7 @@
 #include "map/pool_cleanup.h"
 #include "module/kinds/record_kind.h"
 #include "module/queries/lists.h"
+#include "module/tenants.h"
 
 namespace clustermap::module {
 namespace {
@@ -92,6 +93,12 @@ void append_index_keys(std::vector<std::string>& keys, const fb::Client& client,
   for (const std::string_view host : list_hosts(&client)) {
     if (std::ranges::count(other_hosts, host) == 0)
       keys.push_back(make_client_host_index_prefix(host).append(to_view(client.name())));
+  }
+  if (const std::string_view tenant = to_view(client.tenant()); !tenant.empty() && client.grants() != nullptr) {
+    for (const fb::Grant* grant : *client.grants()) {
+      keys.push_back(
+          concatenate_text(make_tenant_grant_index_prefix(grant->pool_id()), tenant, "/", to_view(client.name())));
+    }
   }
 #ifdef CLUSTERMAP_NEXT
   keys.push_back(concatenate_text(kNextIndexPrefix, to_view(client.name())));

@@ -68,7 +68,7 @@ def member(open_cluster):
         credentials = grant_client(cluster, f"{HIDDEN}-connected", {"green": "rw"})
         connection = send_hello(cluster, member.subscriber_port, credentials, features=(1 << 32) - 1)
         expect_event(connection, "heartbeat")
-        assert member.send_command(make_grant("blue-1", blue="rw"), token="by-prefix").status == 200
+        cluster.apply_command(make_grant("blue-1", blue="rw") | {"owner": "by-prefix"})
         cluster.apply_command({"type": "blocklist.add", "client": "blue-1", "instance_id": "a"})
         cluster.apply_command(make_attachment("blue", "image", "blue-1"))
         yield member
@@ -190,14 +190,15 @@ def test_keys_of_a_scoped_token_never_get_the_access_section(member):
     assert send_command(make_grant("blue-by-admin") | {"sections": ["topology", "pools", "access"]}) == "forbidden"
     assert send_command(make_grant("blue-by-admin")) is None
     assert send_command(set_keys) is None and send_command(binding) is None
-    for name in ("blue-1", "blue-by-admin"):
+    assert send_command(make_grant("blue-by-token")) is None
+    for name in ("blue-by-token", "blue-by-admin"):
         assert member.get(f"/v1/clients/{name}").json["item"]["sections"] == ["topology", "pools"]
 
 
 @pytest.mark.parametrize("token", ["by-prefix", "by-pool"])
 def test_dry_run_is_filtered_like_a_watch(member, token):
     name = f"blue-previewed-{token}"
-    assert member.send_command(make_grant(name, blue="r"), token=token).status == 200
+    assert member.send_command(make_grant(name), token=token).status == 200
     member.cluster.apply_command(make_attachment("blue", name, name))
     member.cluster.apply_command(make_attachment("blue", name, f"{HIDDEN}-in-both-pools"))
     with Client(member.cluster.client_config_file, token=token) as client:
@@ -250,11 +251,43 @@ def test_tool_works_with_a_scoped_token(member):
     tool = Clustermapctl(member.cluster)
     assert "requires pools or" in tool.run_command("token create all --role reader --scoped-reads", 3).stderr
     tool.run_command("token create red --role orchestrator --client-prefix red- --scoped-reads --secret-file red")
+    member.cluster.apply_command({"type": "pool.create", "name": "red", "pg_count": 8, "size": 1, "force": True})
     options = "--token-file red"
-    tool.run_command(f"client grant red-1 --public-key {PUBLIC_KEYS[0]} --pool blue:rw {options}")
+    tool.run_command(f"client grant red-1 --public-key {PUBLIC_KEYS[0]} --pool red:rw {options}")
     result = tool.get_json(f"client assign red-1 a --wait {options}")
     assert "scoped_reads" in tool.run_command(f"undo {result['log_index']} --yes {options}", 2).stderr
     assert [item["name"] for item in tool.get_json(f"client list {options}")["items"]] == ["red-1"]
     assert "red-1" in tool.run_command(f"epoch show {result['epoch']} {options}").stdout
     assert "scoped_reads" in tool.run_command(f"health {options}", 3).stderr
     tool.run_command(f"status {options}")
+    member.cluster.apply_command({"type": "pool.delete", "name": "red", "confirm": "red", "force": True})
+
+
+def test_owner_of_a_visible_client_is_hidden(member):
+    assert member.send_command(make_grant("blue-owned"), token="by-pool").status == 200
+    epoch = wait_for_seal(member)
+    for token, expected_owner in [("by-pool", "by-pool"), ("by-prefix", "@other")]:
+        assert member.get("/v1/clients/blue-owned", token=token).json["item"]["owner"] == expected_owner
+        (item,) = member.get(f"/v1/epochs?since={epoch}&name=blue-owned", token=token).json["items"]
+        assert item["changes"][0]["item"]["owner"] == expected_owner
+
+
+def test_scoped_token_imports_beside_the_imports_of_others(member, tmp_path):
+    tool = Clustermapctl(member.cluster)
+    (tmp_path / "token").write_text("by-prefix")
+    (tmp_path / "other.json").write_text(json.dumps(make_grant(f"{HIDDEN}-imported")))
+    other_id = tool.get_json(f"import {tmp_path}/other.json")["request_id"]
+    other_version = member.get(f"/v1/checkpoints/{other_id}?consistency=linearizable").json["item"]["version"]
+    for version in (0, other_version):
+        batch = {"type": "batch", "commands": [], "import": {"id": other_id, "if_version": version}}
+        message = member.send_command(batch, token="by-prefix").json["error"]["message"]
+        assert "another token" in message and "admin" not in message and "version" not in message
+
+    assignment = {"type": "client.unassign", "name": "blue-imported-later"}
+    (tmp_path / "own.json").write_text(f"{json.dumps(make_grant('blue-imported'))}\n{json.dumps(assignment)}")
+    command = f"import {tmp_path}/own.json --batch-size 1 --yes --token-file {tmp_path}/token"
+    assert "blue-imported-later" in tool.run_command(command, 4).stderr
+    member.cluster.apply_command(make_grant("blue-imported-later"))
+    assert tool.get_json(command)["resumed_count"] == 1
+    (checkpoint,) = member.get("/v1/checkpoints", token="by-prefix").json["items"]
+    assert checkpoint["principal"] == "by-prefix"

@@ -107,7 +107,7 @@ TEST_F(SnapshotTest, APoolThatReusesAnIdContinuesItsSnapshotIds) {
   EXPECT_EQ(allocate_ids(make_allocation()), json({11}));
 }
 
-TEST_F(SnapshotTest, ATokenIsLimitedToItsPoolsAndATenantRemovesNothing) {
+TEST_F(SnapshotTest, ATokenIsLimitedToItsPoolsAndItsOwnIds) {
   for (auto [name, scope] : {std::pair("pool-owner", R"({"pools": ["volumes"]})"_json),
                              std::pair("tenant", R"({"client_prefix": "a-"})"_json)}) {
     scope.update(
@@ -120,8 +120,11 @@ TEST_F(SnapshotTest, ATokenIsLimitedToItsPoolsAndATenantRemovesNothing) {
   EXPECT_EQ(apply_json(allocation, "tenant"), "applied");
   allocation["min_id"] = 10;
   EXPECT_EQ(apply_json(allocation, "tenant"), "forbidden");
-  EXPECT_EQ(apply_json(make_removal(1, 1), "tenant"), "forbidden");
-  EXPECT_EQ(apply_json(make_removal(1, 1), "pool-owner"), "applied");
+  EXPECT_EQ(apply_json(make_allocation(), "pool-owner"), "applied");
+  EXPECT_EQ(apply_json(make_removal(2, 2), "tenant"), "forbidden id");
+  EXPECT_EQ(apply_json(make_removal(1, 1), "pool-owner"), "forbidden id");
+  EXPECT_EQ(apply_json(make_removal(1, 1), "tenant"), "applied");
+  EXPECT_EQ(apply_json(make_removal(2, 2), "pool-owner"), "applied");
 }
 
 }  // namespace
