@@ -71,10 +71,12 @@ bool try_read_request(pb::TrialRequest& request) {
 
 }  // namespace
 
+std::string make_trial_greeting() { return get_code_hash() + "."; }
+
 int run_trial_helper() {
   prctl(PR_SET_NAME, kTrialProgramName);
   prctl(PR_SET_DUMPABLE, 0);  // A failed trial is repeated, and would fill the disk with core dumps.
-  write_all(STDIN_FILENO, get_code_hash());
+  write_all(STDIN_FILENO, make_trial_greeting());
   TrialMap map;
   while (true) {
     try {

@@ -11,7 +11,6 @@
 #include <csignal>
 #include <filesystem>
 
-#include "client/index/code_hash.h"
 #include "client/trial/trial_helper.h"
 #include "os/resource_error.h"
 #include "protocol/framing.h"
@@ -72,7 +71,7 @@ UniqueDescriptor open_trial_program() {
   return UniqueDescriptor(open(find_trial_program().c_str(), O_PATH | O_CLOEXEC));
 }
 
-TrialProcess::TrialProcess(int program_descriptor) : expected_greeting_(get_code_hash()) {
+TrialProcess::TrialProcess(int program_descriptor) : expected_greeting_(make_trial_greeting()) {
   if (program_descriptor < 0) {
     end_result_ = TrialResult::kUnsupported;
   } else {
@@ -119,7 +118,9 @@ std::optional<TrialResult> TrialProcess::poll_result() {
   const std::string_view greeting = input.substr(0, expected_greeting_.size());
   if (!expected_greeting_.starts_with(greeting)) return end_result_ = TrialResult::kUnsupported;
   expected_greeting_.erase(0, greeting.size());
-  return input.size() > greeting.size() ? std::optional(TrialResult::kPassed) : std::nullopt;
+  const std::string_view reply = input.substr(greeting.size());
+  if (reply.empty()) return std::nullopt;
+  return reply == "\n" ? TrialResult::kPassed : end_result_ = TrialResult::kUnsupported;
 }
 
 TrialResult TrialProcess::wait_for_result(std::chrono::milliseconds timeout) {
@@ -141,9 +142,10 @@ TrialResult TrialProcess::reap_helper() {
   process_id_ = 0;
   if (is_status_known && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) return TrialResult::kInterrupted;
   if (!expected_greeting_.empty()) return TrialResult::kUnsupported;
-  return is_status_known && WIFEXITED(status) && WEXITSTATUS(status) == kTrialResourceErrorStatus
-             ? TrialResult::kInterrupted
-             : TrialResult::kFailed;
+  // The helper exits with 0 if it cannot read a request, which says nothing about the map.
+  const bool is_interrupted = is_status_known && WIFEXITED(status) &&
+                              (WEXITSTATUS(status) == 0 || WEXITSTATUS(status) == kTrialResourceErrorStatus);
+  return is_interrupted ? TrialResult::kInterrupted : TrialResult::kFailed;
 }
 
 }  // namespace clustermap::client

@@ -19,7 +19,7 @@ UniqueDescriptor open_trial_program();
 enum class TrialResult : uint8_t {
   kPassed,       // Also after an exception, which the caller can handle itself.
   kFailed,       // The helper crashed or looped.
-  kInterrupted,  // The helper lacked resources or was killed, so another trial may have a result.
+  kInterrupted,  // The helper lacked resources, was killed or exited, so another trial may have a result.
   kUnsupported,  // The program is missing, has other code than this library, or may not be started.
 };
 
@@ -53,7 +53,7 @@ class TrialProcess {
 
   pid_t process_id_ = 0;  // 0 unless the helper has yet to be reaped.
   std::optional<UniqueDescriptor> socket_;
-  std::string expected_greeting_;  // The part of the helper's code hash that has yet to arrive.
+  std::string expected_greeting_;  // The part of the helper's greeting that has yet to arrive.
   std::string output_;
   size_t sent_bytes_ = 0;
   std::optional<TrialResult> end_result_;

@@ -8,8 +8,11 @@
 
 #include <csignal>
 
+#include "client/index/code_hash.h"
 #include "client/trial/index_trials.h"
+#include "client/trial/trial_helper.h"
 #include "client/trial/trial_queue.h"
+#include "os/files.h"
 #include "temporary_directory.h"
 #include "unit/client/epoch_builder.h"
 
@@ -83,6 +86,27 @@ TEST(IndexTrialsDeathTest, RunsNoForkHandlerAndNeedsNoExitStatus) {
 }
 
 TEST(IndexTrialsTest, IgnoresAProgramWithOtherCode) { EXPECT_FALSE(run_first_trial(open_program("/bin/true"))); }
+
+// Returns the result of one request to a helper that writes `output` and exits with `exit_status`.
+TrialResult run_scripted_helper(const std::string& output, int exit_status) {
+  const test::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "helper";
+  os::write_file(path, "#!/bin/sh\nprintf '" + output + "' >&0\nexit " + std::to_string(exit_status) + "\n");
+  std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  const UniqueDescriptor program = open_program(path);
+  return TrialProcess(program.get()).wait_for_result(1min);
+}
+
+TEST(TrialProcessTest, AcceptsOnlyItsOwnGreetingAndReply) {
+  EXPECT_EQ(run_scripted_helper(make_trial_greeting() + "\n", 0), TrialResult::kPassed);
+  EXPECT_EQ(run_scripted_helper(get_code_hash() + "-faults.", 0), TrialResult::kUnsupported);
+  EXPECT_EQ(run_scripted_helper(make_trial_greeting() + "other", 0), TrialResult::kUnsupported);
+}
+
+TEST(TrialProcessTest, TakesNoCleanExitForACrash) {
+  EXPECT_EQ(run_scripted_helper(make_trial_greeting(), 0), TrialResult::kInterrupted);
+  EXPECT_EQ(run_scripted_helper(make_trial_greeting(), 1), TrialResult::kFailed);
+}
 
 TEST(IndexTrialsTest, KeepsItsProgramAcrossAnUpgradeOfThePackage) {
   const test::TemporaryDirectory directory;
