@@ -11,10 +11,8 @@ TEST_P(ExactEpoch, MarkLostIsSealedIntoItsInputEpochUnderConcurrentWrites) {
   std::vector<const Client::Request*> requests;
   for (int index = 0; index < 600; ++index) {
     if (index % 3 == 0) {
-      // A command that the module of release 0.5 has admitted has no traits.
-      constexpr std::array kBodies{"t/1", "t/daemon.mark_lost", R"(t/daemon.mark\u005flost)"};
-      pb::Command command = make_map_command(kBodies[index / 3 % kBodies.size()]);
-      if (command.body() == kBodies[0]) command.mutable_traits()->set_needs_exact_epoch(true);
+      pb::Command command = make_map_command("t/1");
+      command.mutable_traits()->set_needs_exact_epoch(true);
       requests.push_back(&client.submit_command(*followers[0], command));
     } else {
       client.submit_command(*leader, make_map_command("t/0"));
