@@ -1,7 +1,10 @@
 #include "controller/batch_schedule.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
+
+#include "base/error_code.h"
 
 namespace clustermap::controller {
 
@@ -18,6 +21,14 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
   retries_ = std::move(pending_retries);
 
   CommandBodies batch = is_batch_due(new_bodies.size(), now, evidence) ? std::move(new_bodies) : std::move(due_retries);
+  std::multimap<uint32_t, std::string> faulted_bodies;  // By the number of faults.
+  std::erase_if(batch, [&](const std::string& body) {
+    const auto retry = retries_.find(body);
+    const bool has_faulted = retry != retries_.end() && retry->second.fault_count > 0;
+    if (has_faulted) faulted_bodies.emplace(retry->second.fault_count, body);
+    return has_faulted;
+  });
+  for (auto& [fault_count, body] : faulted_bodies) batch.push_back(std::move(body));
   batch.resize(std::min(batch.size(), max_batch_size_));
   for (const std::string& body : batch) {
     Retry& retry = retries_[body];
@@ -25,6 +36,18 @@ CommandBodies BatchSchedule::select_batch(const CommandBodies& pending, ServiceT
     retry.time = now + duration_cast<ServiceTime>(retry.delay);
   }
   return batch;
+}
+
+void BatchSchedule::record_answers(const CommandBodies& bodies,
+                                   const google::protobuf::RepeatedPtrField<pb::SubmitAnswer>& answers) {
+  for (int index = 0; index < answers.size(); ++index) {
+    const pb::CommandError& error =
+        answers[index].has_refused() ? answers[index].refused() : answers[index].result().error();
+    const auto retry = error.code().empty() ? retries_.end() : retries_.find(bodies[index]);
+    if (retry == retries_.end()) continue;
+    if (error.has_fault()) ++retry->second.fault_count;
+    if (error.code() == ErrorCode::kFuelUnderestimated && retry->second.fault_count == 0) retry->second = {};
+  }
 }
 
 void BatchSchedule::record_reported_batch(ServiceTime start_time) {

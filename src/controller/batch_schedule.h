@@ -7,6 +7,7 @@
 
 #include "base/backoff.h"
 #include "controller/types.h"
+#include "protocol/local.pb.h"
 
 namespace clustermap::controller {
 
@@ -38,6 +39,9 @@ class BatchSchedule {
   // `pending` is every command that has not taken effect. Returns those to submit at `now`.
   // A command that stays pending after submission is returned again with backoff and delays no other.
   CommandBodies select_batch(const CommandBodies& pending, ServiceTime now, const Evidence& evidence);
+  // `answers` belong to `bodies`. A command that has faulted goes last in later batches, because the leader defers
+  // those behind it. Any other deferred one is due at once.
+  void record_answers(const CommandBodies& bodies, const google::protobuf::RepeatedPtrField<pb::SubmitAnswer>& answers);
   // A follower calls these two, so that it continues the leader's burst if it is elected.
   void record_reported_batch(ServiceTime start_time);
   void set_leadership_start(ServiceTime now) { leadership_start_ = now; }
@@ -46,6 +50,7 @@ class BatchSchedule {
   struct Retry {
     ServiceTime time;
     Backoff::Duration delay;
+    uint32_t fault_count;
   };
 
   ServiceTime get_next_interval_start(const Evidence& evidence) const;

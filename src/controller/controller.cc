@@ -340,6 +340,7 @@ class Controller {
     pipeline.is_waiting_for_reply = true;
     replica_.send_request(std::move(request), [this, &pipeline, bodies = std::move(bodies)](const auto& reply) {
       pipeline.is_waiting_for_reply = false;
+      pipeline.schedule.record_answers(bodies, reply.submit_reply().answers());
       pipeline.rejections.add_answers(bodies, reply.submit_reply().answers(), get_service_time());
       log_unapplied_commands(reply);
     });

@@ -74,6 +74,7 @@ void AdmissionQueue::inherit_faults(const FaultLedger& ledger, int64_t now_ms, D
     Flow& flow = get_flow(principal, is_priority, fault_class);
     flow.fault_budget.charge_tokens(token_count, FaultBudget::TimePoint(now));
     flow.window_size = 1;
+    flow.failure_number = ++failure_count_;
   }
 }
 
@@ -109,6 +110,7 @@ std::optional<pb::CommandError> AdmissionQueue::push_command(const pb::Command& 
   }
   ticket.flow_ = &flow;
   ticket.arrival_time_ = now;
+  deferred_count_ += ticket.is_deferred_ ? 1 : 0;
   const Duration timeout = settings_.result_timeout;
   ticket.deadline_ =
       now + (flow.is_priority ? timeout : std::max(timeout - ticket.earlier_wait_, timeout / kMinWaitDivisor));
@@ -143,6 +145,13 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now, bool is_place
   const auto get_finish_fuel = [this](const Ticket* ticket) {
     return ticket->flow_->virtual_fuel + get_work(*ticket).fuel;
   };
+  const auto precedes = [&](const Ticket* ticket, const Ticket* other) {
+    const auto get_rank = [&](const Flow* flow) {
+      return deferred_count_ == 0 ? std::pair<uint64_t, bool>() : std::pair(flow->failure_number, !flow->is_priority);
+    };
+    return other == nullptr || std::pair(get_rank(ticket->flow_), get_finish_fuel(ticket)) <
+                                   std::pair(get_rank(other->flow_), get_finish_fuel(other));
+  };
   const auto is_held = [&](const Ticket* ticket) { return is_placement_held && ticket->waits_for_placement_hold_; };
   Ticket* next = nullptr;
   Ticket* next_in_reserve = nullptr;
@@ -154,10 +163,9 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now, bool is_place
     if (unresolved.command_count >= flow->window_size || get_fault_delay(flow->fault_budget.tokens, now) > 0s) continue;
     if (unresolved.command_count > 0 && !is_within_limits(unresolved, ticket, kFlowPercent)) continue;
     if (!commit_window_.can_admit(flow->window_bytes, ticket.published_bytes_) || !can_publish(ticket)) continue;
-    if (next == nullptr || get_finish_fuel(&ticket) < get_finish_fuel(next)) next = &ticket;
+    if (precedes(&ticket, next)) next = &ticket;
     if (flow->is_priority && is_within_limits(unresolved, ticket, kFlowReservePercent) &&
-        is_within_limits(unresolved_, ticket, kPercentWithReserve) &&
-        (next_in_reserve == nullptr || get_finish_fuel(&ticket) < get_finish_fuel(next_in_reserve))) {
+        is_within_limits(unresolved_, ticket, kPercentWithReserve) && precedes(&ticket, next_in_reserve)) {
       next_in_reserve = &ticket;
     }
   }
@@ -180,6 +188,7 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now, bool is_place
 AdmissionQueue::Ticket* AdmissionQueue::pop_ticket(Ticket* ticket) {
   Flow& flow = *ticket->flow_;
   flow.queue.erase(std::ranges::find(flow.queue, ticket));
+  deferred_count_ -= ticket->is_deferred_ ? 1 : 0;
   if (flow.queue.empty()) std::erase(waiting_flows_, &flow);
   add_work(flow.queued, get_work(*ticket), -1);
   add_work(queued_[flow.is_priority], get_work(*ticket), -1);
@@ -249,6 +258,11 @@ void AdmissionQueue::remove_unresolved(const Ticket& ticket, std::optional<Durat
   commit_window_.remove_command(*ticket.admission_, result_time);
 }
 
+void AdmissionQueue::release_command(const Ticket& ticket) {
+  if (ticket.is_exempt_) return add_work(ticket.flow_->exempt, get_work(ticket), -1);
+  remove_unresolved(ticket, std::nullopt);
+}
+
 void AdmissionQueue::record_execution(Ticket& ticket, uint64_t fuel_used) {
   if (ticket.is_exempt_) return;
   count_unresolved(ticket, -1);
@@ -260,7 +274,8 @@ void AdmissionQueue::charge_result(const Ticket& ticket, const pb::CommandResult
                                    Duration now) {
   Flow& flow = *ticket.flow_;
   if (!result.has_error()) faulted_commands_.record_applied_command(result);
-  if (ticket.is_exempt_) return add_work(flow.exempt, get_work(ticket), -1);
+  if (ticket.is_exempt_) return release_command(ticket);
+  if (is_worker_failure(result.error())) flow.failure_number = ++failure_count_;
   const TokenBucket::Clock::time_point time(now);
   const double cost = compute_fault_cost(result, fuel_used == 0 ? ticket.fuel_limit_ : fuel_used);
   const auto get_budget = [&](FaultClass fault_class) -> FaultBudget& {

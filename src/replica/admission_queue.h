@@ -28,6 +28,10 @@ class AdmissionQueue {
 
     // The time at earlier leaders, which counts toward the timeout unless the command has priority.
     void set_earlier_wait(paxos::Duration duration) { earlier_wait_ = duration; }
+    // The command has left the log behind a failure of the workers. While any such command is queued, the flows take
+    // their turns by their last failure, the oldest first, and then by priority.
+    void mark_deferred() { is_deferred_ = true; }
+    bool is_exempt() const { return is_exempt_; }
 
    private:
     friend AdmissionQueue;
@@ -40,6 +44,7 @@ class AdmissionQueue {
     bool waits_for_placement_hold_;
     Flow* flow_ = nullptr;
     bool is_exempt_ = false;
+    bool is_deferred_ = false;
     paxos::Duration earlier_wait_{};
     paxos::Duration arrival_time_{};
     paxos::Duration deadline_{};
@@ -72,8 +77,8 @@ class AdmissionQueue {
   void record_execution(Ticket& ticket, uint64_t fuel_used);
   // Must be called once for each unresolved command. `fuel_used` is 0 if it is unknown.
   void charge_result(const Ticket& ticket, const pb::CommandResult& result, uint64_t fuel_used, paxos::Duration now);
-  // Replaces charge_result() for a result of take_command() that does not enter the log.
-  void release_command(const Ticket& ticket) { remove_unresolved(ticket, std::nullopt); }
+  // Replaces charge_result() for a result of take_command() that does not enter the log, and for a deferral.
+  void release_command(const Ticket& ticket);
 
  private:
   struct Work {
@@ -94,6 +99,7 @@ class AdmissionQueue {
     Work unresolved{};
     Work exempt{};
     uint64_t virtual_fuel = 0;
+    uint64_t failure_number = 0;  // Of its last command that made the workers fail, among those of all flows.
     bool is_recently_used = true;
   };
 
@@ -124,6 +130,8 @@ class AdmissionQueue {
   std::vector<Flow*> waiting_flows_;
   std::array<Work, 2> queued_{};  // Indexed by Flow::is_priority.
   Work unresolved_;
+  size_t deferred_count_ = 0;  // Of the queued commands.
+  uint64_t failure_count_ = 0;
   uint64_t virtual_fuel_ = 0;  // Of the flow served last. A flow saves no credit while it is idle.
   paxos::Duration next_sweep_time_{};
 };

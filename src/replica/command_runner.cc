@@ -116,7 +116,8 @@ void CommandRunner::handle_installation(const Installation& installation) {
       pb::Outcome outcome;
       decode_outcome(execution, outcome);
       // After `divergent`, this worker may be the faulty one, and would otherwise disagree on every later command.
-      if (outcome.error().has_fault()) {
+      // After a deferral, it may be looping on a command that no longer needs a result.
+      if (outcome.error().has_fault() || is_deferral(execution, outcome.error())) {
         host_.restart_executor();
       } else {
         host_.discard_speculative_writes();

@@ -29,7 +29,7 @@ double compute_fault_cost(const pb::CommandResult& result, uint64_t fuel_used) {
   const pb::CommandError& error = result.error();
   const std::string& kind = error.fault().kind();
   if (kind == kSandboxFailure) return kSandboxFailureTokens;
-  if (kind == "divergent") return kDivergenceTokens;
+  if (kind == kDivergent) return kDivergenceTokens;
   const double fuel_tokens = std::min(static_cast<double>(fuel_used) / kFuelPerToken, kMaxExhaustionTokens);
   if (kind == "memory_exhausted") return kMemoryExhaustionTokens + fuel_tokens;
   return kind == "fuel_exhausted" || error.code() == ErrorCode::kTimeout ? fuel_tokens : 0;

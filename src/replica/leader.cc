@@ -378,6 +378,22 @@ void Leader::repeat_command(OpenCommand& previous, pb::Command command, uint64_t
   queue_command(std::move(command), std::move(open));
 }
 
+void Leader::defer_command(OpenCommand& previous, pb::Command command) {
+  const Duration wait =
+      previous.waiters.empty() ? Duration::max() : context_.now - previous.waiters[0].submission->start_time;
+  if (wait >= context_.settings.result_timeout) {
+    return refuse_command(
+        previous, make_error(ErrorCode::kOverloaded,
+                             "the command has waited behind others that made the workers fail; see GET /v1/faults"));
+  }
+  open_by_request_key_.erase(previous.request_key);
+  std::unique_ptr<OpenCommand> open = open_command(command, previous.request_key);
+  open->waiters = std::move(previous.waiters);
+  open->set_earlier_wait(wait);
+  open->mark_deferred();
+  queue_command(std::move(command), std::move(open));
+}
+
 void Leader::record_execution(CommandIndex index, uint64_t fuel_used) {
   queue_.record_execution(*admitted_.at(index - installed_index_ - 1), fuel_used);
 }
@@ -388,12 +404,23 @@ void Leader::handle_installation(const Installation& installation) {
   auto underestimated_command = installation.underestimated_commands.begin();
   for (const pb::CommandResult& result : installation.block.results()) {
     OpenCommand& admitted = *admitted_.at(0);
-    queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now);
+    const bool is_deferred = is_deferral(*execution, result.error());
+    if (is_deferred) {
+      queue_.release_command(admitted);
+    } else {
+      queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now);
+    }
     placement_hold_.record_result(result, context_.now);
     const auto write_result = [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
       set_answer(answer, result, waiter.body_hash);
     };
-    if (result.error().code() == ErrorCode::kFuelUnderestimated) {
+    if (is_deferred && admitted.is_exempt()) {
+      // A second execution could not be in the same epoch.
+      refuse_command(admitted, result.error());
+      ++underestimated_command;
+    } else if (is_deferred) {
+      defer_command(admitted, *underestimated_command++);
+    } else if (result.error().code() == ErrorCode::kFuelUnderestimated) {
       repeat_command(admitted, *underestimated_command++, execution->required_fuel_limit());
     } else if (result.error().code() == ErrorCode::kStaleEvidence) {
       close_unbound_command(admitted, write_result);

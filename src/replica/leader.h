@@ -84,6 +84,8 @@ class Leader {
   void refuse_command(OpenCommand& open, const pb::CommandError& error);
   // Queues the command again for the waiters of `previous`.
   void repeat_command(OpenCommand& previous, pb::Command command, uint64_t required_fuel_limit);
+  // The same after a deferral, unless nobody waits or its timeout has passed.
+  void defer_command(OpenCommand& previous, pb::Command command);
   // Refuses the command for its waiters if it cannot wait.
   void queue_command(pb::Command command, std::unique_ptr<OpenCommand> open);
   bool is_membership_changing() const;

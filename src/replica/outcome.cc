@@ -21,6 +21,11 @@ pb::CommandError make_fault(std::string_view kind, std::string message, std::str
   return error;
 }
 
+pb::CommandError make_deferral() {
+  return make_error(ErrorCode::kFuelUnderestimated,
+                    "the command was not executed, because an earlier one made the workers fail; it may be repeated");
+}
+
 pb::Execution encode_execution(pb::Outcome outcome) {
   pb::Execution execution;
   if (outcome.error().has_fault()) {

@@ -27,6 +27,13 @@ bool needs_majority(const pb::Execution& execution) {
   return outcome.error().fault().kind() == kSandboxFailure || outcome.error().code() == ErrorCode::kUnsupportedModule;
 }
 
+bool has_failed_workers(const pb::Execution& execution) {
+  if (!execution.imposed() && execution.outcome().find(kSandboxFailure) == std::string::npos) return false;
+  pb::Outcome outcome;
+  decode_outcome(execution, outcome);
+  return is_worker_failure(outcome.error());
+}
+
 // True also while the time is unknown.
 bool may_have_expired_evidence(const Context& context, CommandIndex index) {
   const abi::Claims evidence(context.sequencer.get_command(index).command->evidence());
@@ -74,7 +81,7 @@ pb::Execution* ResultTally::find_valid_execution(const Vote& vote, CommandIndex 
 }
 
 std::optional<pb::Execution> ResultTally::predict_result(CommandIndex index, Digest& chain_hash) const {
-  if (index <= inherited_index_ || index > decided_index_ + votes_.size()) return std::nullopt;
+  if (index <= inherited_index_ || is_deferred(index) || index > decided_index_ + votes_.size()) return std::nullopt;
   const Votes& votes = votes_[index - decided_index_ - 1];
   const auto* vote = std::ranges::find(votes, context_.member_id, &Vote::member_id);
   const pb::Execution* execution = vote == votes.end() ? nullptr : find_valid_execution(*vote, index, chain_hash);
@@ -118,8 +125,22 @@ bool ResultTally::is_divergent() const {
   return valid_count >= context_.get_majority_size() && (!is_vote_missing || is_wait_over);
 }
 
+bool ResultTally::is_deferred(CommandIndex index) const {
+  return index <= last_deferred_index_ && context_.sequencer.get_command(index).command->kind() == pb::Command::MAP;
+}
+
 std::optional<pb::Execution> ResultTally::decide_next_result() {
   if (decided_index_ == context_.sequencer.get_accepted_index()) return std::nullopt;
+  if (is_deferred(decided_index_ + 1)) return decide_rejection(make_deferral());
+  std::optional<pb::Execution> execution = decide_by_reports();
+  // Each further command may cost as much, so only the queue can keep them from delaying the valid ones without bound.
+  if (execution && has_failed_workers(*execution) &&
+      !failure_tokens_.try_take_tokens(1, TokenBucket::Clock::time_point(context_.now)))
+    last_deferred_index_ = context_.sequencer.get_accepted_index();
+  return execution;
+}
+
+std::optional<pb::Execution> ResultTally::decide_by_reports() {
   // The module compares the deadline with the time of the proposal, which an outage may have followed.
   if (decided_index_ < inherited_index_ && may_have_expired_evidence(context_, decided_index_ + 1)) {
     return impose_rejection(
@@ -128,7 +149,7 @@ std::optional<pb::Execution> ResultTally::decide_next_result() {
   if (!votes_.empty()) {
     if (auto execution = take_matching_execution()) return execution;
     if (is_divergent()) {
-      return impose_rejection(make_fault("divergent", "no two replicas computed the same result for the command",
+      return impose_rejection(make_fault(kDivergent, "no two replicas computed the same result for the command",
                                          context_.sequencer.get_active_module()));
     }
   }
@@ -150,6 +171,10 @@ std::optional<pb::Execution> ResultTally::decide_next_result() {
 
 pb::Execution ResultTally::impose_rejection(pb::CommandError error) {
   spdlog::warn("rejection_imposed command_index={} reason={}", decided_index_ + 1, error.message());
+  return decide_rejection(std::move(error));
+}
+
+pb::Execution ResultTally::decide_rejection(pb::CommandError error) {
   pb::Execution execution = encode_rejection(std::move(error));
   execution.set_imposed(true);
   const uint64_t entry_hash = context_.sequencer.get_command(decided_index_ + 1).batch->entry_hash;

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/token_bucket.h"
 #include "replica/context.h"
 
 namespace clustermap::replica {
@@ -13,7 +14,8 @@ class ResultTally {
   explicit ResultTally(const Context& context);
 
   void add_report(MemberId member_id, pb::ResultReport report);
-  // Decides the command after get_decided_index(), unless more reports are needed.
+  // Decides the command after get_decided_index(), unless more reports are needed. After repeated failures of the
+  // workers, the map commands that are already in the log get make_deferral().
   std::optional<pb::Execution> decide_next_result();
   // Decides that command without regard to the reports.
   pb::Execution impose_rejection(pb::CommandError error);
@@ -50,6 +52,9 @@ class ResultTally {
   pb::Execution* find_valid_execution(const Vote& vote) const {
     return find_valid_execution(vote, decided_index_ + 1, chain_hash_);
   }
+  bool is_deferred(CommandIndex index) const;
+  std::optional<pb::Execution> decide_by_reports();
+  pb::Execution decide_rejection(pb::CommandError error);
   std::optional<pb::Execution> take_matching_execution();
   // Call only if no results match.
   bool is_divergent() const;
@@ -57,6 +62,9 @@ class ResultTally {
   const Context& context_;
   CommandIndex decided_index_;
   CommandIndex inherited_index_;  // The last command that was in the log when this leader started.
+  // A failure of the workers that gets a token defers nothing, so an isolated one does not reorder the commands.
+  TokenBucket failure_tokens_{/*tokens_per_second=*/0.1, /*capacity=*/2};
+  CommandIndex last_deferred_index_ = 0;
   Digest chain_hash_;
   std::deque<Votes> votes_;                  // From the command after decided_index_.
   std::optional<Duration> wait_start_time_;  // When that command became the oldest undecided one.

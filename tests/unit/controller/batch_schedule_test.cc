@@ -104,6 +104,20 @@ TEST(BatchSchedule, SendsTheRestOfAnOversizedBatchAtOnce) {
   EXPECT_THAT(submissions.back().bodies, ElementsAre("2000"));
 }
 
+TEST(BatchSchedule, RepeatsADeferredCommandAtOnceAndBeforeTheFaultyOne) {
+  BatchSchedule schedule;
+  const CommandBodies pending{"faulty", "valid"};
+  const BatchSchedule::Evidence evidence{.is_conclusive = true};
+  google::protobuf::RepeatedPtrField<pb::SubmitAnswer> answers;
+  pb::CommandError& fault = *answers.Add()->mutable_result()->mutable_error();
+  fault.set_code("fault");
+  fault.mutable_fault()->set_kind("sandbox_failure");
+  answers.Add()->mutable_refused()->set_code("fuel_underestimated");
+  schedule.record_answers(schedule.select_batch(pending, 0s, evidence), answers);
+  EXPECT_THAT(schedule.select_batch(pending, 1ms, evidence), ElementsAre("valid"));
+  EXPECT_THAT(schedule.select_batch(pending, 1min, evidence), ElementsAre("valid", "faulty"));
+}
+
 TEST(BatchSchedule, RetriesAFaultyCommandWithBackoffAndDelaysNoOther) {
   std::map<std::string, std::vector<ServiceTime>> times;
   for (const Submission& submission : run_schedule({{0ms, "faulty"}, {1300ms, "valid"}})) {
