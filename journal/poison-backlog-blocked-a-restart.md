@@ -20,7 +20,7 @@ the flows go by their last failure and then by priority. The controller puts a c
 | Defer at the first failure | Tried. An isolated poison command then dropped the valid ones that a restart had left without a caller, which `test_poison.py` rightly rejects |
 | A new error code | A member of 0.6 would bind the request id to it, also when it replays the log after a rollback. The result reuses `fuel_underestimated` |
 
-**Cost.** During repeated failures, a valid command can enter the log twice, and has two rows in the audit trail. One without a waiting caller
+**Cost.** During repeated failures, a valid command can enter the log twice. One without a waiting caller
 is dropped, as if it had never been committed; its retry executes it.
 
 **What remains.** Nothing distinguishes the first poison of a principal from a valid command without executing it. So N principals that have not failed

@@ -124,6 +124,7 @@ def test_valid_command_behind_three_failures_is_applied_once(cluster):
         connection.send_request(tag=1, submit={"commands": commands})
         *failed, applied = (answer.result for answer in connection.receive_event("submit_reply").answers)
     assert [result.error.fault.kind for result in failed] == ["sandbox_failure"] * 3 and not applied.HasField("error")
+    assert applied.command_index == failed[-1].command_index + 2, "the deferral has the index between them"
     items = [item for item in list_items(leader, "/v1/commands") if item["principal"] == "sender3"]
-    assert [item.get("error", {}).get("code") for item in items] == ["fuel_underestimated", None]
+    assert [item["log_index"] for item in items] == [applied.command_index]
     assert [item["instance_id"] for item in list_items(leader, "/v1/blocklist")] == ["valid"]
