@@ -400,6 +400,22 @@ void create_cluster_directory(const fs::path& directory, const std::vector<std::
   cluster.write_authority();
   os::write_file(directory / "admin.token", admin_token + "\n");
   cluster.write_inventory();
+  os::sync_parent_directory(fs::canonical(directory));
+}
+
+void consume_cluster_permit(const fs::path& directory) {
+  const std::vector<fs::path> files = list_member_configs(directory);
+  const auto has_permit = [](const fs::path& file) {
+    return replica::has_start_permit(file.parent_path(), net::get_unix_time_ms());
+  };
+  if (std::ranges::none_of(files, has_permit)) {
+    throw std::runtime_error(fmt::format(
+        "{} has no permit for a first start: it is used, older than one hour or a copy; if this cluster has run "
+        "before, "
+        "restore it with `clustermapd backup restore`; otherwise run `clustermapd member permit` on one member",
+        directory.string()));
+  }
+  for (const fs::path& file : files) replica::consume_start_permit(file.parent_path());
 }
 
 std::vector<fs::path> list_member_configs(const fs::path& directory) {

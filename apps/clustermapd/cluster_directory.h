@@ -27,6 +27,9 @@ struct CertificateOptions {
 void create_cluster_directory(const std::filesystem::path& directory, const std::vector<std::string>& member_addresses,
                               const CertificateOptions& options = {});
 
+// Deletes the start permits in `directory`. Throws unless one is valid, which it is in no copy of the directory.
+void consume_cluster_permit(const std::filesystem::path& directory);
+
 // Returns the config.toml of every member in `directory`.
 std::vector<std::filesystem::path> list_member_configs(const std::filesystem::path& directory);
 

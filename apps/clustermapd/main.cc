@@ -14,6 +14,7 @@
 #include "cluster_directory.h"
 #include "file_owner.h"
 #include "initial_records.h"
+#include "install_command.h"
 #include "local_admin.h"
 #include "logging.h"
 #include "member_commands.h"
@@ -60,6 +61,7 @@ class CommandLine {
     define_agent_command(*app_.add_subcommand("agent"));
     add_admin_commands();
     add_member_commands(app_);
+    add_install_command(app_);
     add_backup_commands();
     add_child_commands();
   }
@@ -101,6 +103,11 @@ class CommandLine {
       create_cluster_directory(directory_, addresses_, certificate_options_);
       for (const auto& file : list_member_configs(directory_)) fmt::print("{}\n", file.parent_path().string());
     });
+
+    add_directory_command(
+        app_, "consume-permit",
+        "Succeed only once for a cluster, so that a script may then run `member permit` on one member")
+        ->callback([this] { consume_cluster_permit(directory_); });
 
     CLI::App* join =
         add_directory_command(app_, "join", "Create the directory of a member for `clustermapctl member add`");

@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include "base/encoding.h"
 #include "file_owner.h"
 #include "net/event_loop.h"
 #include "node.h"
+#include "os/file_sync.h"
 #include "replica/server/member_files.h"
 #include "replica/server/start_permit.h"
+#include "store/store_export.h"
 
 namespace clustermap::server {
 namespace {
@@ -41,7 +44,8 @@ void copy_member_files(const NodeConfig& config, const fs::path& directory) {
   for (const fs::path& file : fs::directory_iterator(config.file.parent_path())) {
     const bool has_position = file.filename() == store::MemberJournal::kFileName ||
                               file.filename() == compat::ProgressFiles::kPositionFileName;
-    if (fs::is_regular_file(file) && !has_position) fs::copy(file, directory);
+    if (fs::is_regular_file(file) && !has_position && file.filename() != store::kDestinationFileName)
+      fs::copy(file, directory);
   }
   const fs::path data_directory = directory / config.data_directory.filename();
   fs::create_directory(data_directory);
@@ -52,20 +56,35 @@ void copy_member_files(const NodeConfig& config, const fs::path& directory) {
   root.check_result(syncfs(root.get_descriptor()), "cannot sync ");
 }
 
-void export_member(const fs::path& config_file, const fs::path& directory) {
+void export_member(const fs::path& config_file, const fs::path& directory, const std::string& destination) {
   const NodeConfig config = lock_member(config_file);
   store::DataDirectory data = replica::get_data_directory(config);
   data.check_exportable();
   create_export_directory(config, directory);
   copy_member_files(config, directory);
   data.export_store(directory / config.data_directory.filename() / data.get_store_path().filename(),
-                    net::get_unix_time_ms() + kPermitLifetime.count());
-  fmt::print("member {} is retired here; start it from {}, or from one copy of that, within 24 hours\n",
-             config.member_id, directory.string());
+                    net::get_unix_time_ms() + kPermitLifetime.count(), destination);
+  fmt::print("member {} is retired here; within 24 hours, {} {}\n", config.member_id,
+             destination.empty() ? "start it from" : "run `clustermapd install` at the destination on an archive of",
+             directory.string());
+}
+
+std::string parse_destination(const std::string& text) {
+  const std::string destination = decode_hex(text).value_or("");
+  if (destination.size() == store::kDestinationBytes) return destination;
+  throw CLI::ValidationError("--destination",
+                             fmt::format("'{}' is not the output of `clustermapd member prepare`", text));
+}
+
+void prepare_destination(const fs::path& directory) {
+  switch_to_owner(directory, RootAccess::kKeep);
+  lock_node(directory);
+  fmt::print("{}\n", encode_hex(store::DataDirectory(directory / "data", directory).prepare_destination()));
 }
 
 void adopt_member(const fs::path& config_file) {
   const NodeConfig config = lock_member(config_file);
+  os::sync_directory_files(config.file.parent_path());
   const bool is_adopted = replica::get_data_directory(config).adopt_store();
   fmt::print("the store of member {} {}\n", config.member_id,
              is_adopted ? "is adopted; it recovers from its peers at the next start" : "is neither a copy nor retired");
@@ -91,6 +110,7 @@ void add_member_commands(CLI::App& app) {
   struct Options {
     std::string config_file;
     std::string directory;
+    std::string destination;
   };
   const auto options = std::make_shared<Options>();
   CLI::App* member =
@@ -100,11 +120,19 @@ void add_member_commands(CLI::App& app) {
     command->add_option("--config", options->config_file, "The member's config.toml")->required();
     return command;
   };
-  add_command("export", "Retire the store, and write the directory of its successor")
-      ->callback([options] { export_member(options->config_file, fs::absolute(options->directory)); })
-      ->add_option("directory,--output", options->directory, "The directory to create")
-      ->required();
-  add_command("permit", "Declare that this cluster has never run, after the permit of `init` has expired")
+  member->add_subcommand("prepare", "Print the id by which one export can name this machine as its destination")
+      ->callback([options] { prepare_destination(fs::absolute(options->directory)); })
+      ->add_option("directory", options->directory, "The directory in which the member will run")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  CLI::App* export_command = add_command("export", "Retire the store, and write the directory of its successor");
+  export_command->callback(
+      [options] { export_member(options->config_file, fs::absolute(options->directory), options->destination); });
+  export_command->add_option("directory,--output", options->directory, "The directory to create")->required();
+  export_command->add_option_function<std::string>(
+      "--destination", [options](const std::string& text) { options->destination = parse_destination(text); },
+      "The output of `member prepare` where the export is to start; without it, only the created directory can start");
+  add_command("permit", "Declare that this cluster has never run, so that its empty members may create it")
       ->callback([options] { permit_start(options->config_file); });
   add_command("adopt", "Declare that no other copy of this store will ever run again")->callback([options] {
     adopt_member(options->config_file);

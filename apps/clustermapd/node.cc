@@ -19,6 +19,7 @@
 #include "initial_records.h"
 #include "logging.h"
 #include "net/connection.h"
+#include "node_file_syncer.h"
 #include "quarantine_file.h"
 #include "relay/relay.h"
 #include "replica/replica.h"
@@ -97,8 +98,9 @@ std::vector<std::string> select_development_addresses(uint16_t base_port) {
 
 }  // namespace
 
-void lock_node(const NodeConfig& config) {
-  const std::filesystem::path directory = config.file.parent_path();
+void lock_node(const NodeConfig& config) { lock_node(config.file.parent_path()); }
+
+void lock_node(const std::filesystem::path& directory) {
   const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   retry_until_released([&] {
     if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
@@ -130,7 +132,8 @@ void run_node(const NodeConfig& config) {
   for (ChildSpecification& child : children | std::views::drop(1))
     child.required_path = relay::get_scale_out_marker(config);
   lock_node(config);
-  if (config.member_id != 0) replica::get_data_directory(config).check_not_retired();
+  if (config.member_id != 0) replica::get_data_directory(config).check_startable();
+  const NodeFileSyncer file_syncer(config);
   retry_until_released([&] { check_ports_unused(config.listen, config.member_id != 0); });
   std::filesystem::create_directory(config.run_directory);
   std::filesystem::permissions(config.run_directory, std::filesystem::perms::owner_all);

@@ -10,6 +10,7 @@ namespace clustermap::server {
 
 // Holds the node's lock until this process ends. Throws std::runtime_error if the node is running.
 void lock_node(const NodeConfig& config);
+void lock_node(const std::filesystem::path& directory);
 
 // Supervises all roles of the node.
 void run_node(const NodeConfig& config);

@@ -49,6 +49,8 @@ def start_members(machine: MachineRun, binary_directory: Path, setup_requests: R
         tables = machine.run.settings.items()
         lines = [f"{role}.{name} = {value}\n" for role, table in tables for name, value in table.items()]
         config_file.write_text("".join(lines) + config_file.read_text())
+        command = [str(binary_directory / PROGRAM), "member", "permit", "--config", str(config_file)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         process_group = machine.start_process(binary_directory / PROGRAM, "run", "--config", config_file).pid
     if group.is_coordinator:
         wait_until(lambda: request_leadership(machine), "the leadership of member 1")

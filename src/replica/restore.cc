@@ -17,6 +17,7 @@ fs::path get_member_directory(const fs::path& store_path) { return store_path.pa
 }  // namespace
 
 MemberRestore::MemberRestore(const NodeConfig& config) : config_(config), directory_(get_data_directory(config)) {
+  directory_.check_owner();
   fs::create_directories(directory_.get_path());
   resolve_replacement();
 }

@@ -2,14 +2,18 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <thread>
 
 #include "base/encoding.h"
 #include "net/event_loop.h"
+#include "os/file_identity.h"
+#include "os/file_sync.h"
 #include "store/blocking_database.h"
+#include "store/log_store.h"
+#include "store/store_export.h"
+#include "store/store_hardware.h"
 #include "store/store_location.h"
 
 namespace clustermap::store {
@@ -46,11 +50,46 @@ void copy_files(const fs::path& source, const fs::path& destination, fs::copy_op
   for (const fs::path& file : fs::directory_iterator(source)) {
     fs::copy(file, destination / file.filename(),
              file.extension() == ".sst" ? table_file_options : fs::copy_options::none);
-    // RocksDB takes existing files for durable. It would replace an empty IDENTITY, which makes the store suspect.
-    os::File(destination / file.filename(), O_RDONLY).sync_to_disk();
   }
-  os::File(destination, O_RDONLY | O_DIRECTORY).sync_to_disk();
+  // RocksDB takes existing files for durable. It would replace an empty IDENTITY, which makes the store suspect.
+  os::sync_directory_files(destination);
   os::sync_parent_directory(destination);
+}
+
+// Empty if the store is absent.
+std::string read_identity(const fs::path& store_path) { return os::read_file_identity(store_path / "IDENTITY"); }
+
+// Returns 0 for a store that has no vote or cannot be read.
+MemberId read_stored_member_id(const fs::path& store_path) try {
+  return fs::exists(store_path / "CURRENT") ? read_member_id(BlockingDatabase(store_path, RocksTables::Mode::kReadOnly))
+                                            : 0;
+} catch (const StoreError&) {
+  return 0;
+}
+
+std::string describe_owner(const StoreOwner& owner) {
+  return fmt::format("member {}{}{}", owner.member_id, owner.cluster_id.empty() ? "" : " of cluster ",
+                     owner.cluster_id);
+}
+
+// An export leaves such a journal.
+bool is_disowned(const MemberJournal& journal) {
+  return journal.get_progress().position_identity == std::string(os::ProgressFile::kIdentityBytes, '\0');
+}
+
+void verify_table_files(const fs::path& store_path) {
+  std::optional<RocksTables> tables;
+  try {
+    tables.emplace(store_path, RocksTables::Mode::kReadOnly);
+  } catch (const CorruptionError&) {
+    return;  // The next start salvages the store.
+  }
+  for (const fs::path& file : tables->list_table_files()) tables->verify_table_file(file);
+}
+
+void check_exported_files(const fs::path& store_path) {
+  if (const auto file = find_changed_file(store_path, read_store_location(store_path).permit()))
+    throw std::runtime_error(file->string() + " is missing or differs from the exported file; copy the export again");
 }
 
 }  // namespace
@@ -66,9 +105,12 @@ std::shared_ptr<const WriteBatch> find_missing_write(const fs::path& member_dire
   return journal->find_missing_write(BlockingDatabase(store_path, RocksTables::Mode::kReadOnly));
 }
 
-DataDirectory::DataDirectory(fs::path path, fs::path member_directory, std::string memory_file_prefix)
+DataDirectory::DataDirectory(fs::path path, fs::path member_directory, std::string memory_file_prefix, StoreOwner owner,
+                             fs::path sysfs)
     : path_(std::move(path)),
       member_directory_(std::move(member_directory)),
+      owner_(std::move(owner)),
+      sysfs_(std::move(sysfs)),
       memory_file_prefix_(std::move(memory_file_prefix)) {}
 
 void DataDirectory::complete_store() const try {
@@ -81,6 +123,38 @@ void DataDirectory::complete_store() const try {
 
 void DataDirectory::check_store_exists() const {
   if (read_store_identity().empty()) throw std::runtime_error(path_.string() + " has no store");
+}
+
+void DataDirectory::check_store_owner(const fs::path& store_path) const {
+  if (owner_.member_id == 0) return;
+  const pb::StoreLocation location = read_store_location(store_path);
+  StoreOwner owner{location.cluster_id(), location.member_id()};
+  // The file is outdated after an interrupted restore from another member's store. An export is not opened before it
+  // is verified.
+  if (owner.member_id != owner_.member_id && location.permit().files().empty()) {
+    if (const MemberId member_id = read_stored_member_id(store_path)) owner.member_id = member_id;
+  }
+  if (!owner.contradicts(owner_)) return;
+  throw std::runtime_error(fmt::format(
+      "{} belongs to {}, and not to {}; mount this member's own disk, or move that directory away to start empty",
+      store_path.string(), describe_owner(owner), describe_owner(owner_)));
+}
+
+void DataDirectory::check_owner() const {
+  check_store_owner(get_store_path());
+  const MemberJournal journal(member_directory_);
+  if (!journal.get_owner().contradicts(owner_) || is_disowned(journal)) return;
+  throw std::runtime_error(fmt::format(
+      "{} belongs to {}, and not to {}; use this member's own directory, or delete that file if its member has left "
+      "this machine",
+      (member_directory_ / MemberJournal::kFileName).string(), describe_owner(journal.get_owner()),
+      describe_owner(owner_)));
+}
+
+void DataDirectory::check_startable() const {
+  check_owner();
+  check_not_retired();
+  check_exported_files(get_store_path());
 }
 
 void DataDirectory::check_not_retired() const {
@@ -96,7 +170,9 @@ bool DataDirectory::is_original() const {
   const std::string identity = read_store_identity();
   const pb::StoreLocation location = read_store_location(get_store_path());
   return !identity.empty() && !location.is_retired() &&
-         (location.identity() == identity || read_progress().position_identity == identity);
+         (location.identity() == identity || read_progress().position_identity == identity) &&
+         !is_other_hardware(read_recorded_hardware(get_store_path(), identity),
+                            read_hardware(get_store_path(), sysfs_));
 }
 
 void DataDirectory::disown_recorded_position(std::string_view min_position) {
@@ -109,6 +185,7 @@ void DataDirectory::disown_recorded_position(std::string_view min_position) {
 
 void DataDirectory::check_exportable() const {
   check_store_exists();
+  check_owner();
   check_not_retired();
   if (!is_original()) {
     throw std::runtime_error(fmt::format(
@@ -117,38 +194,132 @@ void DataDirectory::check_exportable() const {
   }
 }
 
-void DataDirectory::export_store(const fs::path& destination, int64_t expiry_time_ms) {
+void DataDirectory::export_store(const fs::path& path, int64_t expiry_time_ms, const std::string& destination) {
   check_exportable();
   complete_store();
-  pb::StoreLocation exported;
-  exported.mutable_permit()->set_expiry_time_ms(expiry_time_ms);
-  exported.mutable_permit()->set_sync_position(
-      std::max(read_progress().sync_position, read_memory_position(read_store_identity())));
-  copy_files(get_store_path(), destination, fs::copy_options::none);
-  pb::StoreLocation retired;
+  pb::StoreLocation exported = make_store_location(owner_);
+  ExportPermit& permit = *exported.mutable_permit();
+  permit.set_expiry_time_ms(expiry_time_ms);
+  permit.set_sync_position(std::max(read_progress().sync_position, read_memory_position(read_store_identity())));
+  add_exported_files(get_store_path(), permit);
+  copy_files(get_store_path(), path, fs::copy_options::none);
+  permit.set_destination(destination.empty() ? read_identity(path) : destination);
+  pb::StoreLocation retired = make_store_location(owner_);
   retired.set_is_retired(true);
   write_store_location(get_store_path(), retired);
   disown_recorded_position();
-  write_store_location(destination, exported);
+  write_store_location(path, exported);
+}
+
+std::string DataDirectory::prepare_destination() const {
+  if (read_store_location(get_store_path()).is_retired()) {
+    archive_store(kRetiredPrefix);
+    os::sync_path(path_);
+  }
+  if (fs::exists(get_store_path()) && !fs::is_empty(get_store_path())) {
+    throw std::runtime_error(
+        fmt::format("{} exists and is not retired; export its member, or move it away if that member was removed",
+                    get_store_path().string()));
+  }
+  const fs::path journal_file = member_directory_ / MemberJournal::kFileName;
+  if (const MemberJournal journal(member_directory_);
+      !journal.get_progress().sync_position.empty() && !is_disowned(journal)) {
+    throw std::runtime_error(fmt::format(
+        "{} describes a store that is not retired; mount that store and export it, or delete the file if it is gone",
+        journal_file.string()));
+  }
+  fs::remove(journal_file);
+  os::sync_path(member_directory_);
+  return create_destination(member_directory_);
+}
+
+bool DataDirectory::has_valid_permit(const fs::path& store_path) const {
+  const pb::StoreLocation location = read_store_location(store_path);
+  const std::string& destination = location.permit().destination();
+  return location.has_permit() && net::get_unix_time_ms() < location.permit().expiry_time_ms() &&
+         (destination.empty() || destination == read_destination(member_directory_) ||
+          destination == read_identity(store_path));
+}
+
+void DataDirectory::install_export(const fs::path& path) const {
+  check_store_owner(path);
+  if (!has_valid_permit(path)) {
+    throw std::runtime_error(fmt::format(
+        "the store in the archive has no permit for {}: it is no export, is for another destination, has started "
+        "before or has expired",
+        member_directory_.string()));
+  }
+  check_exported_files(path);
+  // An earlier attempt has left a store with a permit.
+  if (has_valid_permit(get_store_path())) archive_store(kRetiredPrefix);
+  prepare_destination();
+  os::sync_directory_files(path);
+  fs::rename(path, get_store_path());
+  os::sync_path(path_);
+}
+
+void DataDirectory::remove_foreign_files() const {
+  pb::StoreLocation location = read_store_location(get_store_path());
+  if (location.permit().files().empty()) return;
+  if (!find_changed_file(get_store_path(), location.permit())) {
+    const fs::path archive = make_archive_path(kRetiredPrefix);
+    for (const fs::path& file : list_foreign_files(get_store_path(), location.permit())) {
+      fs::create_directory(archive);
+      fs::rename(file, archive / file.filename());
+    }
+  }
+  os::sync_directory_files(get_store_path());
+  location.mutable_permit()->clear_files();
+  write_store_location(get_store_path(), location);
+}
+
+void DataDirectory::remove_retired_journal() const {
+  const MemberJournal journal(member_directory_);
+  const bool may_be_foreign = journal.get_owner().member_id == 0 && read_store_location(get_store_path()).has_permit();
+  if (is_disowned(journal) && (may_be_foreign || journal.get_owner().contradicts(owner_)))
+    fs::remove(member_directory_ / MemberJournal::kFileName);
+}
+
+void DataDirectory::write_location() const {
+  const std::string identity = read_store_identity();
+  record_store_identity(get_store_path(), identity, owner_);
+  record_hardware(get_store_path(), identity, read_hardware(get_store_path(), sysfs_));
 }
 
 bool DataDirectory::adopt_store() {
   check_store_exists();
+  check_owner();
   if (is_original()) return false;
+  const bool is_verified = has_valid_permit(get_store_path());
+  remove_foreign_files();
+  remove_retired_journal();
+  os::sync_directory_files(get_store_path());
+  if (!is_verified) verify_table_files(get_store_path());
   complete_store();
   disown_recorded_position(read_store_location(get_store_path()).permit().sync_position());
-  record_store_identity(get_store_path(), read_store_identity());
+  os::sync_parent_directory(get_store_path());
+  write_location();
   return true;
 }
 
 std::unique_ptr<RocksTables> DataDirectory::open_tables() {
-  check_not_retired();
-  const pb::StoreLocation location = read_store_location(get_store_path());
-  if (location.has_permit() && net::get_unix_time_ms() < location.permit().expiry_time_ms()) adopt_store();
+  check_startable();
+  if (has_valid_permit(get_store_path())) adopt_store();
+  remove_foreign_files();
+  remove_retired_journal();
+  if (read_store_location(get_store_path()).has_identity()) remove_destination(member_directory_);
+  try {
+    // Any of them may be a copy that is still in the page cache.
+    os::sync_directory_files(get_store_path());
+  } catch (const std::system_error& error) {
+    throw StoreError(error.what());
+  }
   std::unique_ptr<RocksTables> tables = open_or_salvage_tables();
   // RocksDB syncs only its own directory, so a power loss could remove a new store with all its votes.
   os::sync_parent_directory(get_store_path());
   os::sync_parent_directory(path_);
+  store_identity_ = read_store_identity();
+  hardware_ = read_hardware(get_store_path(), sysfs_);
   return tables;
 }
 
@@ -162,7 +333,7 @@ std::unique_ptr<RocksTables> DataDirectory::open_or_salvage_tables() const {
   // The readable part matters when a power loss has damaged the end of every member's write-ahead log.
   const bool was_original = is_original();
   copy_store(archive_store(), get_store_path());
-  if (was_original) record_store_identity(get_store_path(), read_store_identity());
+  if (was_original) write_location();
   try {
     return std::make_unique<RocksTables>(get_store_path(), Mode::kSalvage);
   } catch (const CorruptionError& error) {
@@ -172,8 +343,12 @@ std::unique_ptr<RocksTables> DataDirectory::open_or_salvage_tables() const {
   return std::make_unique<RocksTables>(get_store_path(), Mode::kReadWrite);
 }
 
+fs::path DataDirectory::make_archive_path(std::string_view prefix) const {
+  return path_ / fmt::format("{}-{}", prefix, net::get_unix_time_ms());
+}
+
 fs::path DataDirectory::archive_store(std::string_view prefix) const {
-  fs::path destination = path_ / fmt::format("{}-{}", prefix, net::get_unix_time_ms());
+  fs::path destination = make_archive_path(prefix);
   fs::rename(get_store_path(), destination);
   return destination;
 }
@@ -200,16 +375,19 @@ bool DataDirectory::archive_unreadable_store() const {
   return false;
 }
 
-// No copying tool preserves the inode number and the birth time of a file.
-std::string DataDirectory::read_store_identity() const {
-  const fs::path file = get_store_path() / "IDENTITY";
-  struct statx status{};
-  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
-    if (errno == ENOENT) return {};
-    throw std::system_error(errno, std::generic_category(), file);
-  }
-  return encode_number(status.stx_ino) + encode_number(status.stx_btime.tv_sec) +
-         encode_number(status.stx_btime.tv_nsec);
+std::string DataDirectory::read_store_identity() const { return read_identity(get_store_path()); }
+
+void DataDirectory::check_store_present() const {
+  if (read_store_identity() != store_identity_)
+    throw StoreError(get_store_path().string() + " no longer leads to the open store; a disk was mounted or unmounted");
+}
+
+void DataDirectory::update_hardware() {
+  pb::StoreHardware hardware = read_hardware(get_store_path(), sysfs_);
+  if (hardware.SerializeAsString() == hardware_.SerializeAsString()) return;
+  if (!is_other_hardware(read_recorded_hardware(get_store_path(), store_identity_), hardware_))
+    record_hardware(get_store_path(), store_identity_, hardware);
+  hardware_ = std::move(hardware);
 }
 
 const std::string& DataDirectory::get_store_identity() {
@@ -240,7 +418,10 @@ paxos::DiskVerdict DataDirectory::check_store(const MemberProgress& recorded, st
 }
 
 void DataDirectory::record_location() {
-  if (!has_recorded_location_) record_store_identity(get_store_path(), get_store_identity());
+  if (has_recorded_location_) return;
+  get_store_identity();
+  check_store_present();
+  write_location();
   has_recorded_location_ = true;
 }
 

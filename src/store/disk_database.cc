@@ -46,6 +46,7 @@ std::exception_ptr DiskDatabase::open_tables() try {
   tables_ = directory_.open_tables();
   recorder_.emplace(directory_.get_member_directory());
   replay_missing_write();
+  recorder_->bind_store(directory_.get_owner(), *this);
   return nullptr;
 } catch (const StoreError&) {
   tables_.reset();
@@ -198,6 +199,8 @@ void DiskDatabase::run_maintenance() {
     lock.unlock();
     if (!has_failed) {
       run_until_failure([&] {
+        directory_.check_store_present();
+        directory_.update_hardware();
         for (const auto& [table, mutation] : discards) tables_->discard_range(mutation);
         request_filter_.continue_rebuild(*tables_, kFilteredKeysPerInterval);
         scrubber_.continue_scrub(*tables_, Clock::now());

@@ -57,4 +57,14 @@ std::string read_sync_position(const Database& database) {
   return encode_sync_position(read_paxos_state(database).sync_position());
 }
 
+MemberId read_member_id(const Database& database) { return read_paxos_state(database).sync_position().member_id(); }
+
+MemberId read_member_id(const WriteBatch& batch) {
+  for (const Mutation& mutation : batch.mutations) {
+    if (mutation.table == Table::kState && mutation.key == kStateKey)
+      return parse_row<pb::PaxosState>(mutation.value).sync_position().member_id();
+  }
+  return 0;
+}
+
 }  // namespace clustermap::store

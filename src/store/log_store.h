@@ -21,5 +21,9 @@ class LogStore {
 
 // Returns the WriteBatch::sync_position of the last Paxos write that `database` holds.
 std::string read_sync_position(const Database& database);
+// The member that made that write, or 0 if there is none.
+MemberId read_member_id(const Database& database);
+// The same for `batch`.
+MemberId read_member_id(const WriteBatch& batch);
 
 }  // namespace clustermap::store

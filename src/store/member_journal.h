@@ -4,6 +4,7 @@
 
 #include "store/concurrent_sync.h"
 #include "store/database.h"
+#include "store/store_owner.h"
 
 namespace clustermap::store {
 
@@ -14,6 +15,9 @@ namespace clustermap::store {
 // sector has its own checksum and the record's sequence number, and a disk writes a sector atomically. So a sector of
 // an earlier record proves that the sync never finished, and a wrong checksum is always damage. Only the former lets
 // the member disregard the record's write.
+//
+// The header names the member, and the store to which the mutations belong. They stay until a later sync position is
+// recorded, so a start on another store, as without the data disk, does not erase them.
 //
 // Methods throw std::system_error.
 class MemberJournal {
@@ -29,6 +33,10 @@ class MemberJournal {
   const MemberProgress& get_progress() const { return progress_; }
   // False if the file was absent or had a damaged header when it was read.
   bool has_header() const { return has_header_; }
+  // Unknown if release 0.6 wrote the file last.
+  const StoreOwner& get_owner() const { return owner_; }
+  // Makes the later records name `owner` and the store `database`. Call it before make_sequence_batch().
+  void bind_store(const StoreOwner& owner, const Database& database);
   // Returns the last write, with Sync::kImmediate, if it is intact and is all that `database` lacks, and else null.
   std::shared_ptr<const WriteBatch> find_missing_write(const Database& database) const;
 
@@ -47,16 +55,21 @@ class MemberJournal {
  private:
   struct Write {
     uint64_t base_sequence = 0;  // Of the store's previous sync.
-    std::string base_position;
+    MemberProgress base;
     std::string mutations;
+    uint64_t store_id = 0;  // 0 in a record of release 0.6.
+    uint64_t sequence = 0;
   };
 
   void read_record();
-  // Returns the size of the record.
-  size_t write_record(const MemberProgress& base, const MemberProgress& progress, std::string_view mutations);
+  std::string encode_record(const Write& write, const MemberProgress& progress) const;
+  void write_sectors(std::string_view sectors);
 
   const std::filesystem::path path_;
   MemberProgress progress_;
+  StoreOwner owner_;
+  uint64_t store_id_ = 0;
+  bool is_store_id_stored_ = true;
   std::optional<Write> last_write_;  // As it was read.
   uint64_t sequence_ = 0;            // The highest one in the file or in a sequence batch.
   bool has_header_ = false;

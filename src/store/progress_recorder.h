@@ -14,6 +14,7 @@ class ProgressRecorder {
   // Null while the files of release 0.5 are in use.
   MemberJournal* find_journal() { return uses_journal_ ? &journal_ : nullptr; }
   MemberProgress read_progress() const { return uses_journal_ ? journal_.get_progress() : old_files_.read_progress(); }
+  void bind_store(const StoreOwner& owner, const Database& database) { journal_.bind_store(owner, database); }
   // The file that has the counters. It may be absent.
   std::filesystem::path get_counters_file() const;
   bool has_damaged_counters() const;

@@ -1,5 +1,6 @@
 #include "store/rocks_tables.h"
 
+#include <fcntl.h>
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
@@ -14,6 +15,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "os/files.h"
 #include "store/manifest_check.h"
 #include "store/table_file_check.h"
 #include "store/write_ahead_log.h"
@@ -27,9 +29,24 @@ constexpr std::array<const char*, kTableCount> kTableNames = {
 constexpr size_t kMaxWalBytes = 32 << 20;
 constexpr size_t kBlockCacheBytes = 16 << 20;
 
+// RocksDB reaches its directory through a descriptor. If a disk is mounted over that directory, it would otherwise
+// create and delete files in the store on that disk.
+constexpr std::string_view kDescriptorPrefix = "/proc/self/fd/";
+
+std::string resolve_descriptor_path(std::string message) {
+  const size_t start = message.find(kDescriptorPrefix);
+  if (start == std::string::npos) return message;
+  const size_t size = message.find_first_not_of("0123456789", start + kDescriptorPrefix.size()) - start;
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::read_symlink(message.substr(start, size), error);
+  return error ? message : message.replace(start, size, target.string());
+}
+
 void check_status(const rocksdb::Status& status) {
-  if (status.IsCorruption() || status.IsPathNotFound()) throw CorruptionError(status.ToString());
-  if (!status.ok()) throw StoreError(status.ToString());
+  if (status.ok()) return;
+  const std::string message = resolve_descriptor_path(status.ToString());
+  if (status.IsCorruption() || status.IsPathNotFound()) throw CorruptionError(message);
+  throw StoreError(message);
 }
 
 // Drops the index rows of trimmed result blocks during compaction, so trimming costs no write per row.
@@ -96,7 +113,7 @@ class ErrorLogger final : public rocksdb::Logger {
   void Logv(const char* format, va_list arguments) override {
     std::array<char, 512> text{};
     std::vsnprintf(text.data(), text.size(), format, arguments);
-    spdlog::error("rocksdb_error message={}", text.data());
+    spdlog::error("rocksdb_error message={}", resolve_descriptor_path(text.data()));
   }
 };
 
@@ -180,6 +197,7 @@ void prepare_directory(const std::filesystem::path& directory) {
 struct RocksTables::State {
   rocksdb::ColumnFamilyHandle* get_handle(Table table) const { return handles[static_cast<size_t>(table)].get(); }
 
+  std::optional<os::File> directory;
   TrimmedBlockFilter filter;
   ExpiredResultFilter archive_filter;
   std::shared_ptr<FlushGate> flush_gate = std::make_shared<FlushGate>();
@@ -190,10 +208,13 @@ struct RocksTables::State {
 };
 
 RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : state_(std::make_unique<State>()) {
+  std::string path = directory;
   if (mode == Mode::kInMemory) {
     state_->environment.reset(rocksdb::NewMemEnv(rocksdb::Env::Default()));
   } else {
     prepare_directory(directory);
+    path = fmt::format("{}{}", kDescriptorPrefix,
+                       state_->directory.emplace(directory, O_RDONLY | O_DIRECTORY).get_descriptor());
   }
   const auto block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
   std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
@@ -207,9 +228,8 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
   options.listeners.push_back(state_->flush_gate);
   std::vector<rocksdb::ColumnFamilyHandle*> handles;
   rocksdb::DB* database = nullptr;
-  check_status(mode == Mode::kReadOnly
-                   ? rocksdb::DB::OpenForReadOnly(options, directory, descriptors, &handles, &database)
-                   : rocksdb::DB::Open(options, directory, descriptors, &handles, &database));
+  check_status(mode == Mode::kReadOnly ? rocksdb::DB::OpenForReadOnly(options, path, descriptors, &handles, &database)
+                                       : rocksdb::DB::Open(options, path, descriptors, &handles, &database));
   state_->database.reset(database);
   for (rocksdb::ColumnFamilyHandle* handle : handles) state_->handles.emplace_back(handle);
 

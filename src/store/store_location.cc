@@ -3,29 +3,32 @@
 #include "os/files.h"
 
 namespace clustermap::store {
-namespace {
-
-constexpr std::string_view kFileName = "LOCATION";
-
-}  // namespace
 
 pb::StoreLocation read_store_location(const std::filesystem::path& store_path) try {
   pb::StoreLocation location;
-  return location.ParseFromString(os::read_file(store_path / kFileName)) ? location : pb::StoreLocation();
+  return location.ParseFromString(os::read_file(store_path / kLocationFileName)) ? location : pb::StoreLocation();
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
   return {};
 }
 
 void write_store_location(const std::filesystem::path& store_path, const pb::StoreLocation& location) {
-  os::write_file(store_path / kFileName, location.SerializeAsString());
+  os::write_file(store_path / kLocationFileName, location.SerializeAsString());
 }
 
-void record_store_identity(const std::filesystem::path& store_path, const std::string& identity) {
-  pb::StoreLocation location = read_store_location(store_path);
-  if (location.identity() == identity) return;
+void record_store_identity(const std::filesystem::path& store_path, const std::string& identity,
+                           const StoreOwner& owner) {
+  pb::StoreLocation location = make_store_location(owner);
   location.set_identity(identity);
-  write_store_location(store_path, location);
+  if (read_store_location(store_path).SerializeAsString() != location.SerializeAsString())
+    write_store_location(store_path, location);
+}
+
+pb::StoreLocation make_store_location(const StoreOwner& owner) {
+  pb::StoreLocation location;
+  location.set_cluster_id(owner.cluster_id);
+  location.set_member_id(owner.member_id);
+  return location;
 }
 
 }  // namespace clustermap::store

@@ -104,6 +104,19 @@ class Member(Node):
         self.https_port = port + 1
         self.subscriber_port = port + 2
         self.data_directory = self.directory / "data"
+        self._original_permit = self._identify_permit()
+
+    def start(self, program: str | None = None, command_prefix: Iterable[str] = ()) -> None:
+        """A first start on a copy of the directory that `init` wrote is permitted, as in install.md."""
+        original_permit, self._original_permit = self._original_permit, None
+        if original_permit and self._identify_permit() not in (None, original_permit):
+            command = [str(BINARY_DIRECTORY / self.program), "member", "permit", "--config", str(self.config_file)]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        super().start(program, command_prefix)
+
+    def _identify_permit(self) -> tuple[int, int] | None:
+        file = self.directory / "start.permit"
+        return (file.stat().st_dev, file.stat().st_ino) if file.exists() else None
 
     def send_request(
         self,

@@ -42,8 +42,10 @@ std::optional<std::string> read_unless_unreadable(const std::filesystem::path& f
 }  // namespace
 
 store::DataDirectory get_data_directory(const NodeConfig& config) {
-  return {config.data_directory, config.file.parent_path(),
-          fmt::format("/dev/shm/clustermap-{}-{}-", config.cluster_id, config.member_id)};
+  return {config.data_directory,
+          config.file.parent_path(),
+          fmt::format("/dev/shm/clustermap-{}-{}-", config.cluster_id, config.member_id),
+          {config.cluster_id, config.member_id}};
 }
 
 pb::PaxosConfiguration get_configured_members(const NodeConfig& config) {

@@ -190,6 +190,7 @@ def test_peer_port_refuses_a_member_with_wrong_credentials(create_cluster, misma
     else:
         member.config_file.write_text(member.config_file.read_text().replace(cluster.cluster_id, "0" * 32))
         shutil.rmtree(member.data_directory)
+        (member.directory / "journal.bin").unlink(missing_ok=True)
     member.start()
     wait_until(lambda: expected_log_text in others[0].log_file.read_text(), "the refusal in the log")
     cluster.wait_for_leader(others)

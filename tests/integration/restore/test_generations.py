@@ -57,7 +57,8 @@ def test_expired_permit_is_renewed_on_one_running_member(create_cluster):
     cluster = create_cluster(member_count=3, start=False)
     for member in cluster.members:
         permit_file = member.directory / "start.permit"
-        permit_file.write_text(str(int(permit_file.read_text()) - 3600_000))
+        issue_time_ms, identity = permit_file.read_text().split()
+        permit_file.write_text(f"{int(issue_time_ms) - 3600_000} {identity}")
     expect_no_start(cluster)
     command = [BINARY_DIRECTORY / "clustermapd", "member", "permit", "--config", cluster.members[2].config_file]
     subprocess.run(command, check=True)

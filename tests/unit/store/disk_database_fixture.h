@@ -38,6 +38,7 @@ class DiskDatabaseTest : public testing::Test {
       entry.set_payload(std::string(payload_bytes, 'x'));
       paxos::Write write{.entries = {std::make_shared<pb::PaxosEntry>(entry)}};
       write.state.mutable_sync_position()->set_write_sequence(index);
+      write.state.mutable_sync_position()->set_member_id(directory.get_owner().member_id);
       log.write_state(write);
       buffer.request_sync(index % 2 == 0 ? Sync::kImmediate : Sync::kDeferred);
       const std::future<void> sync_result = sync_promises.emplace_back().get_future();

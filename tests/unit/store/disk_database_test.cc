@@ -96,10 +96,12 @@ TEST_F(ExportTest, ExpiredPermitNeedsAnAdoption) {
   EXPECT_EQ(open_database().check_store(), kUnverified);
 }
 
-TEST_F(ExportTest, CopyThatWasTruncatedInTransitIsBehind) {
+TEST_F(ExportTest, CopyThatWasTruncatedInTransitIsRefusedAndBehindOnceAdopted) {
   export_store();
   const fs::path file = find_largest_file(".log");
   fs::resize_file(file, fs::file_size(file) - 10);
+  EXPECT_THAT([&] { open_database(); }, testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(file.string())));
+  EXPECT_TRUE(directory.adopt_store());
   EXPECT_EQ(open_database().check_store(), kBehind);
 }
 

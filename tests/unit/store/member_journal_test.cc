@@ -127,6 +127,27 @@ TEST_F(MemberJournalTest, IsOverwrittenAfterARestart) {
   EXPECT_TRUE(fs::equivalent(journal_file, root.get_path() / "link"));
 }
 
+TEST_F(MemberJournalTest, StartsWithoutTheDataDiskKeepAWriteThatOnlyTheJournalHolds) {
+  append_entries(kEntryCount);
+  truncate_log();
+  const fs::path unmounted_store = directory.archive_store("unmounted");
+  expect_store(kBehind, 0);
+  fs::remove_all(directory.get_store_path());
+  fs::rename(unmounted_store, directory.get_store_path());
+  expect_store(kCurrent, kEntryCount);
+}
+
+// The two stores have equal sequence numbers and sync positions.
+TEST_F(MemberJournalTest, WriteIsNotReplayedIntoAnotherStore) {
+  append_entries(kEntryCount - 1);
+  const fs::path other_store = directory.archive_store("other");
+  fs::remove(journal_file);
+  append_entries(kEntryCount);
+  fs::remove_all(directory.get_store_path());
+  fs::rename(other_store, directory.get_store_path());
+  expect_store(kBehind, kEntryCount - 1);
+}
+
 TEST_F(MemberJournalTest, ExportIncludesAWriteThatOnlyTheJournalHolds) {
   append_entries(kEntryCount);
   truncate_log();
