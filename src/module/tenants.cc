@@ -62,8 +62,7 @@ bool includes_grant(const fb::Client& client, const fb::Grant& grant) {
 
 std::string find_tenant(const Caller& caller) {
   if (caller.role != Role::kOrchestrator) return {};
-  if (const std::string_view prefix = to_view(caller.token->client_prefix()); !prefix.empty())
-    return std::string(prefix);
+  if (caller.token->has_client_prefix()) return std::string(to_view(caller.token->client_prefix()));
   return caller.token->pool_ids() == nullptr ? "" : concatenate_text("@", to_view(caller.token->name()));
 }
 

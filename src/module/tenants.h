@@ -3,8 +3,8 @@
 #include "module/commands/command.h"
 #include "module/fuel.h"
 
-// What separates the tenants of one pool. A tenant is the nonempty client_prefix of an orchestrator token, or else "@"
-// and the name of an orchestrator token with pools.
+// What separates the tenants of one pool. A tenant is the nonempty client_prefix of an orchestrator token, or "@"
+// and the name of one with only pools. A token with an empty prefix may use every client of its pools, so it is none.
 namespace clustermap::module {
 
 // Returns an empty string if `caller` is no tenant.

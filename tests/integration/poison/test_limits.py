@@ -1,7 +1,10 @@
 """Valid commands can exhaust neither the memory nor the time of the cluster."""
 
+import contextlib
 import itertools
 import json
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import pytest
@@ -16,6 +19,7 @@ from harness.floods import (
     make_grants,
 )
 from harness.load import list_items
+from harness.open_requests import open_connection
 from harness.poison import make_poison, make_unique_poison
 from harness.pools import create_pool, delete_pool
 from harness.replica_connection import ReplicaConnection, make_local_command
@@ -232,6 +236,22 @@ def test_the_long_polls_of_one_principal_leave_connections_for_fences(create_clu
         assert member.send_command(FENCE, token=token).status == 200
         assert member.send_command(FENCE | {"address": "192.0.2.2"}).status == 200
     assert sorted(poll.result().status for poll in polls) == 12 * [200] + [429]
+
+
+def test_scrapes_cannot_occupy_the_connections(create_cluster):
+    [member] = create_cluster(member_count=1, settings={"gateway": {"max_connections": 64}}).members
+    # A scrape then waits for the replica until its timeout.
+    os.kill(member.find_process_ids("replica")[0], signal.SIGSTOP)
+
+    def send_scrapes():
+        with contextlib.ExitStack() as stack:
+            connections = [stack.enter_context(contextlib.closing(open_connection(member))) for _ in range(16)]
+            for connection in connections:
+                connection.request("GET", "/metrics")
+            assert member.get("/livez").status == 200
+            return {connection.getresponse().status for connection in connections}
+
+    wait_until(lambda: send_scrapes() == {200, 429}, "both served and refused scrapes")
 
 
 def test_relays_have_a_limit(create_cluster):

@@ -9,12 +9,18 @@ import pytest
 from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import Host
 from harness.external_ca import create_external_authority
+from harness.releases import PREVIOUS_PROGRAM, requires_release
+from harness.upgrades import replace_program
 
 END_LINE = "-----END CERTIFICATE-----\n"
 
 
 def switch_to_external_authority(cluster, directory, issuing_days=3650):
     create_external_authority(directory, issuing_days)
+    install_certificates(cluster, directory)
+
+
+def install_certificates(cluster, directory):
     cluster.run_program("ca", "rotate", "--dir", cluster.directory, "--external-ca", directory / "corporate-root.pem")
     for member in cluster.members:
         command = ["openssl", "x509", "-req", "-in", member.directory / "request.csr", "-days", "90"]
@@ -82,6 +88,22 @@ def test_member_does_not_start_with_an_external_ca_and_no_endorser(create_cluste
     command = [BINARY_DIRECTORY / "clustermapd", "run", "--config", member.config_file]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode != 0 and "ca rotate --external-ca" in result.stderr
+
+
+@requires_release
+def test_cluster_of_release_0_6_gets_endorsements_and_upgrades(create_cluster, tmp_path):
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=3, start=False)
+    switch_to_external_authority(cluster, tmp_path)
+    cluster.start()
+    cluster.program = "clustermapd"
+    install_certificates(cluster, tmp_path)
+    for member in cluster.members:
+        identity, address = (member.directory / "identity.pem").read_text(), ("127.0.0.1", member.https_port)
+        wait_until(lambda: ssl.get_server_certificate(address) in identity, "the new certificate")
+    for member in cluster.members:
+        replace_program(member, "clustermapd")
+        cluster.apply_command({"type": "blocklist.add", "address": f"192.0.2.{member.id}"})
+        cluster.wait_for_convergence()
 
 
 def test_intermediate_ca_that_expires_before_the_certificate_has_a_warning(create_cluster, tmp_path):

@@ -4,6 +4,7 @@ import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, mark_known_issue
 from harness.tokens import create_token
 
 FIRST_KEY = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="
@@ -79,3 +80,18 @@ def test_full_batch_lifts_the_fences_of_one_absent_client(cluster, direction):
     for command_type in ("blocklist.add", "blocklist.remove"):
         batch = {"type": "batch", "commands": [{"type": command_type} | fence for fence in fences]}
         assert cluster.resolve_command(batch, token=token).status == 200
+
+
+@mark_known_issue("A27", "the map does not know whose a namespace without attachments is")
+def test_tenant_cannot_attach_the_detached_namespace_of_another(cluster):
+    tool, tokens = Clustermapctl(cluster), {}
+    for name in ("red", "blue"):
+        tokens[name] = tool.get_json(f"token create {name} --role orchestrator --client-prefix {name}-")["token"]
+        grant = {"type": "client.grant", "name": f"{name}-1", "public_keys": [FIRST_KEY], "pools": {}}
+        cluster.apply_command(grant, token=tokens[name])
+    cluster.apply_command({"type": "pool.create", "name": "shared", "pg_count": 8, "size": 3})
+    attachment = {"type": "namespace.attach", "pool": "shared", "namespace": "disk", "access": "rw"}
+    cluster.apply_command(attachment | {"client": "red-1"}, token=tokens["red"])
+    cluster.apply_command({"type": "client.revoke", "name": "red-1"}, token=tokens["red"])
+    response = cluster.resolve_command(attachment | {"client": "blue-1"}, token=tokens["blue"])
+    check_promise(response.status != 200, "blue has attached the namespace of red")

@@ -150,6 +150,18 @@ TEST_P(TenantTest, TheOnlyTokenOfAPoolRemovesAnyIdUnlessItHasAPrefix) {
   EXPECT_EQ(apply_json(make_removal(1, 1), "blue"), GetParam() ? "forbidden id" : "applied");
 }
 
+TEST_P(TenantTest, ATokenForAllClientsOfAPoolIsNoTenant) {
+  map.apply_valid_command({{"type", "token.create"},
+                           {"name", "all"},
+                           {"role", "orchestrator"},
+                           {"pools", {"archive"}},
+                           {"client_prefix", ""},
+                           {"token_sha256", make_token_hash("all")}});
+  EXPECT_EQ(apply_json(make_key_change("red-1"), "all"), "forbidden");
+  map.apply_valid_command(make_batch({kAllocation, make_attachment("red-1")}), "red");
+  EXPECT_EQ(apply_json(make_batch({make_removal(1, 1), make_grant("backup", kWholePool)}), "all"), "applied");
+}
+
 TEST_P(TenantTest, ConsecutiveIdsHaveOneRecordUntilThePoolIsDeleted) {
   map.apply_valid_command(make_batch(json(1000, kAllocation)), "blue");
   EXPECT_EQ(count_snapshot_ranges(), 1);
