@@ -7,7 +7,7 @@ namespace {
 
 // Writes a blocklist entry with a field that records.fbs does not declare, as a later schema would.
 Status write_extended_record(Transaction& transaction, const Command&) {
-  constexpr auto kNewFieldOffset = fb::BlocklistEntry::VT_TTL_SECONDS + sizeof(flatbuffers::voffset_t);
+  constexpr auto kNewFieldOffset = fb::BlocklistEntry::VT_OWNER + sizeof(flatbuffers::voffset_t);
   const std::string client = "test.next_only";
   const std::string instance_id = "1";
   flatbuffers::FlatBufferBuilder builder;
