@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/member_progress.h"
+#include "records/record_set.h"
 
 // The only interface through which a replica reaches its disk. database.cc describes the rows.
 namespace clustermap::store {
@@ -66,6 +67,8 @@ struct WriteBatch {
   uint64_t sequence = 0;  // Consecutive from 1 in each process.
   Sync sync = Sync::kNone;
   std::deque<Mutation> mutations;
+  // If present, the only rows of kRecords after this batch, whatever its mutations are.
+  std::optional<RecordSet> records;
   // Once this batch is durable, the database may delete each row of kRequests and kAuditIndex whose value starts with a
   // number below this one.
   uint64_t first_retained_block = 0;

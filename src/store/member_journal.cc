@@ -174,6 +174,7 @@ std::shared_ptr<const WriteBatch> MemberJournal::make_sequence_batch() {
 
 void MemberJournal::add_batches(std::span<const std::shared_ptr<const WriteBatch>> batches) {
   for (const auto& batch : batches) {
+    if (batch->records) return mutations_.reset();
     for (const auto& [kind, table, key, value] : batch->mutations) {
       if (!mutations_ || mutations_->size() + 2 + 2 * kNumberBytes + key.size() + value.size() > kMaxMutationBytes)
         return mutations_.reset();

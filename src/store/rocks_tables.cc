@@ -18,6 +18,7 @@
 #include "os/files.h"
 #include "store/manifest_check.h"
 #include "store/table_file_check.h"
+#include "store/table_ingestion.h"
 #include "store/write_ahead_log.h"
 
 namespace clustermap::store {
@@ -232,6 +233,7 @@ RocksTables::RocksTables(const std::filesystem::path& directory, Mode mode) : st
                                        : rocksdb::DB::Open(options, path, descriptors, &handles, &database));
   state_->database.reset(database);
   for (rocksdb::ColumnFamilyHandle* handle : handles) state_->handles.emplace_back(handle);
+  if (mode == Mode::kReadWrite || mode == Mode::kSalvage) remove_ingestion_files(directory);
 
   const auto version = find_row(Table::kState, kFormatVersionKey);
   constexpr std::array kReadableVersions{kFormatVersion, kGapFormatVersion, kNeedsRollbackFormatVersion,
@@ -282,14 +284,26 @@ void RocksTables::write_batches(std::span<const std::shared_ptr<const WriteBatch
   // The default level counts every key comparison in thread-local storage.
   rocksdb::SetPerfLevel(rocksdb::PerfLevel::kDisable);
   rocksdb::WriteBatch combined;
+  const auto write_combined = [&] {
+    if (combined.Count() > 0) check_status(state_->database->Write({}, &combined));
+    combined.Clear();
+  };
   for (const auto& batch : batches) {
     if (!batch->first_archived_day.empty()) state_->archive_filter.set_first_day(batch->first_archived_day);
+    if (batch->records) {
+      write_combined();
+      sync_writes();
+      std::array<rocksdb::ColumnFamilyHandle*, kTableCount> handles{};
+      std::ranges::transform(state_->handles, handles.begin(), [](const auto& handle) { return handle.get(); });
+      check_status(ingest_batch(*state_->database, handles, *batch));
+      continue;
+    }
     for (const auto& [kind, table, key, value] : batch->mutations) {
       if (kind == Mutation::Kind::kPut) check_status(combined.Put(state_->get_handle(table), key, value));
       if (kind == Mutation::Kind::kDelete) check_status(combined.Delete(state_->get_handle(table), key));
     }
   }
-  if (combined.Count() > 0) check_status(state_->database->Write({}, &combined));
+  write_combined();
 }
 
 void RocksTables::sync_writes() { check_status(state_->flush_gate->sync_log(*state_->database)); }

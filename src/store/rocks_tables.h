@@ -26,7 +26,7 @@ class RocksTables {
 
   std::optional<std::string> find_row(Table table, std::string_view key, ReadMode mode = ReadMode::kBlocking) const;
   void scan_rows(Table table, std::string_view first_key, Direction direction, const RowVisitor& visitor) const;
-  // Writes all batches atomically, without fsync. Skips Mutation::Kind::kDiscardRange.
+  // Writes each batch atomically, and without fsync unless it has `records`. Skips Mutation::Kind::kDiscardRange.
   void write_batches(std::span<const std::shared_ptr<const WriteBatch>> batches);
   void sync_writes();
   // Deletes the files whose keys are all in the range of `mutation`.

@@ -12,6 +12,8 @@ namespace clustermap::store {
 namespace {
 
 constexpr const char* kStateKey = "replicated_state";
+// The mutations for a smaller snapshot take little memory, and need only one sync.
+constexpr uint64_t kMaxCopiedRecordBytes = 4 << 20;
 
 bool is_published(const pb::Write& write) { return contains_key(kPublishedSections, write.key()); }
 
@@ -113,6 +115,19 @@ void StateStore::write_record(std::string key, std::optional<std::string_view> v
                         std::string(value.value_or(""))});
 }
 
+void StateStore::write_records(const RecordSet& records) {
+  if (sealed_.records.get_byte_count() + records.get_byte_count() > kMaxCopiedRecordBytes)
+    return buffer_.replace_records(records);
+  sealed_.records.scan_records({}, {}, [&](std::string_view key, std::string_view) {
+    if (!records.find_record(key)) write_record(std::string(key), std::nullopt);
+    return true;
+  });
+  records.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
+    if (sealed_.records.find_record(key) != value) write_record(std::string(key), value);
+    return true;
+  });
+}
+
 void StateStore::clear_unsealed_writes() {
   unsealed_writes_.clear();
   has_unsealed_published_writes_ = false;
@@ -154,15 +169,7 @@ bool StateStore::try_record_import_origin(uint32_t restored_pool_id) {
 void StateStore::install_snapshot(StateSnapshot snapshot) {
   CHECK_INVARIANT(snapshot.sealed.epoch == snapshot.state.epoch() && snapshot.state.epoch() >= state_.epoch() &&
                   snapshot.state.installed_command_index() >= state_.installed_command_index());
-  const RecordSet& new_records = snapshot.sealed.records;
-  sealed_.records.scan_records({}, {}, [&](std::string_view key, std::string_view) {
-    if (!new_records.find_record(key)) write_record(std::string(key), std::nullopt);
-    return true;
-  });
-  new_records.scan_records({}, {}, [&](std::string_view key, std::string_view value) {
-    if (sealed_.records.find_record(key) != value) write_record(std::string(key), value);
-    return true;
-  });
+  write_records(snapshot.sealed.records);
   // This store may have trimmed rows since the transfer began.
   for (int index = 0; index < state_.series_size(); ++index) {
     drop_rows_before(*snapshot.state.mutable_series(index), get_oldest_row(state_.series(index)));

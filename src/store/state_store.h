@@ -55,6 +55,8 @@ class StateStore {
  private:
   void load_sealed_records();
   void write_record(std::string key, std::optional<std::string_view> value);
+  // Replaces the stored records, which are those of `sealed_`.
+  void write_records(const RecordSet& records);
   void clear_unsealed_writes();
 
   WriteBuffer& buffer_;

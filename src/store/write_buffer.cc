@@ -35,6 +35,10 @@ void WriteBuffer::put_row(Table table, std::string key, std::string value) {
 }
 
 void WriteBuffer::add_mutation(Mutation mutation) {
+  if (std::optional<RecordSet>& records = open_batch_.records; records && mutation.table == Table::kRecords) {
+    return mutation.kind == Mutation::Kind::kPut ? records->put_record(mutation.key, mutation.value)
+                                                 : records->delete_record(mutation.key);
+  }
   unwritten_bytes_ += mutation.key.size() + mutation.value.size();
   index_mutation(open_batch_.mutations.emplace_back(std::move(mutation)));
 }
@@ -51,7 +55,7 @@ void WriteBuffer::index_mutation(const Mutation& added) {
 }
 
 void WriteBuffer::submit_batch() {
-  if (open_batch_.mutations.empty() && open_batch_.sync == Sync::kNone) return;
+  if (open_batch_.mutations.empty() && !open_batch_.records && open_batch_.sync == Sync::kNone) return;
   WriteBatch next_batch{.sequence = open_batch_.sequence + 1, .first_retained_block = open_batch_.first_retained_block};
   submitted_batches_.push_back(std::make_shared<const WriteBatch>(std::exchange(open_batch_, std::move(next_batch))));
   database_.start_write(submitted_batches_.back());

@@ -28,6 +28,8 @@ class WriteBuffer {
 
   void put_row(Table table, std::string key, std::string value);
   void add_mutation(Mutation mutation);
+  // Replaces all rows of Table::kRecords without a copy of each. The batch then costs several syncs.
+  void replace_records(RecordSet records) { open_batch_.records = std::move(records); }
   void request_sync(Sync sync) { open_batch_.sync = std::max(open_batch_.sync, sync); }
   void set_first_retained_block(uint64_t block_number) { open_batch_.first_retained_block = block_number; }
   void set_first_archived_day(std::string day) { open_batch_.first_archived_day = std::move(day); }

@@ -31,6 +31,11 @@ void apply_batch(const store::WriteBatch& batch, Disk::Tables& tables) {
       rows.erase(rows.lower_bound(mutation.key), rows.lower_bound(mutation.value));
     }
   }
+  if (!batch.records) return;
+  auto& rows = get_rows(tables, store::Table::kRecords);
+  rows.clear();
+  batch.records->scan_records(
+      {}, {}, [&](std::string_view key, std::string_view value) { return rows.emplace(key, value).second; });
 }
 
 }  // namespace
