@@ -63,10 +63,18 @@ pb::HeldEpochQuery HeldEpochDecoder::make_query(EpochNumber epoch) {
 
 std::vector<HeldEpoch> HeldEpochDecoder::decode_epochs(const Source& source, const pb::HeldEpochs& answer) {
   if (answer.has_list()) lists_[source] = {answer.list_id(), answer.list()};
-  const auto entry = lists_.find(source);
-  if (entry == lists_.end()) return {};
+  auto entry = lists_.find(source);
+  if (entry == lists_.end() || entry->second.id != answer.list_id()) {
+    // A relay keeps its list when it connects again, as it does after its replica's restart.
+    const auto previous = std::ranges::find_if(lists_, [&](const auto& other) {
+      return other.first.first == source.first && other.second.id == answer.list_id();
+    });
+    if (previous == lists_.end()) return {};
+    entry = lists_.insert_or_assign(source, std::move(previous->second)).first;
+    lists_.erase(previous);
+  }
   const pb::HeldEpochs::List& list = entry->second.processes;
-  if (entry->second.id != answer.list_id() || list.daemon_ids_size() != list.instance_hashes_size() ||
+  if (list.daemon_ids_size() != list.instance_hashes_size() ||
       answer.exception_indexes_size() != answer.exception_lags_size()) {
     lists_.erase(entry);
     return {};

@@ -30,7 +30,7 @@ class HeldEpochEncoder {
 
 class HeldEpochDecoder {
  public:
-  using Source = std::pair<MemberId, uint64_t>;  // Identifies a relay process.
+  using Source = std::pair<MemberId, uint64_t>;  // Identifies the connection of a relay process.
 
   pb::HeldEpochQuery make_query(EpochNumber epoch);
   // Returns no process if the list of `answer` is unknown, or `answer` is inconsistent.

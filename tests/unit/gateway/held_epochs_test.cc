@@ -46,6 +46,17 @@ TEST(HeldEpochsTest, SizeOfALaterAnswerDependsOnlyOnTheExceptions) {
   EXPECT_EQ(list_rows(decoder.decode_epochs(kSource, answer)), list_rows(daemons));
 }
 
+TEST(HeldEpochsTest, RelayKeepsItsListOnANewConnection) {
+  HeldEpochEncoder encoder;
+  HeldEpochDecoder decoder;
+  const std::vector<HeldEpoch> daemons{{0, 0, 5}, {1, 1, 4}};
+  for (const uint64_t connection_id : {7, 8, 8, 9}) {
+    const pb::HeldEpochs answer = encoder.encode_epochs(decoder.make_query(5), daemons);
+    EXPECT_EQ(list_rows(decoder.decode_epochs({1, connection_id}, answer)), list_rows(daemons)) << connection_id;
+  }
+  EXPECT_EQ(decoder.make_query(5).known_list_ids_size(), 1);
+}
+
 TEST(HeldEpochsTest, AnswerForAnotherListConfirmsNothing) {
   HeldEpochEncoder encoder;
   HeldEpochDecoder decoder;
