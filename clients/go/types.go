@@ -582,6 +582,10 @@ type Daemon struct {
 	Full *bool `json:"full,omitempty"`
 	// What it held before this epoch was marked lost, or released.
 	LostEpoch *int64 `json:"lost_epoch,omitempty"`
+	// What its current disk held before this epoch was marked lost; absent if `lost_epoch` covers that.
+	DiskLostEpoch *int64 `json:"disk_lost_epoch,omitempty"`
+	// A pin has placed existing data on its disk, which has not booted since.
+	Imported *bool `json:"imported,omitempty"`
 	// The `up_from_epoch` of the latest boot whose stop was confirmed.
 	StoppedBootEpoch *int64 `json:"stopped_boot_epoch,omitempty"`
 	// The PGs that are placed on it. Only in `/v1/daemons/ID`, unless the map has millions of PGs.
@@ -668,11 +672,13 @@ func (command DaemonMarkIn) MarshalJSON() ([]byte, error) {
 	return encodeCommand("daemon.mark_in", fields(command))
 }
 
-// Declare the data of a down daemon or of a tombstone lost, so that PGs stop waiting for it. Sets `lost_epoch`.
-// For a daemon that is up, it covers only the tombstone. It always needs `force`. Needs the role operator.
+// Declare the disk of a down daemon or of a tombstone lost, so that PGs stop waiting for it. It covers one disk,
+// so it needs `epoch` if several are neither lost nor up. It always needs `force`. Needs the role operator.
 type DaemonMarkLost struct {
 	// The daemon id.
-	ID        int64  `json:"id"`
+	ID int64 `json:"id"`
+	// The `epoch` of a disk in the tombstone, or 0 for the current disk.
+	Epoch     *int64 `json:"epoch,omitempty"`
 	IfVersion *int64 `json:"if_version,omitempty"`
 	Force     *bool  `json:"force,omitempty"`
 }
@@ -752,7 +758,8 @@ func (command DaemonReplace) MarshalJSON() ([]byte, error) {
 }
 
 // Return an unreleased disk to its daemon, so that it can boot with its key. Creates a removed daemon again.
-// Otherwise the daemon must be down, and its current disk is retired. Needs the role operator.
+// Otherwise the daemon must be down, and its current disk is retired. The returned disk is no longer lost. Needs
+// the role operator.
 type DaemonRestoreDisk struct {
 	// The daemon id.
 	ID int64 `json:"id"`
@@ -2652,10 +2659,12 @@ type RetiredDisk struct {
 	// The epoch that retired it.
 	Epoch int64 `json:"epoch"`
 	// `daemon.remove` retired it.
-	Removed bool    `json:"removed"`
-	Host    string  `json:"host"`
-	Rack    string  `json:"rack"`
-	Site    *string `json:"site,omitempty"`
+	Removed bool `json:"removed"`
+	// `daemon.mark_lost` has named it.
+	Lost bool    `json:"lost"`
+	Host string  `json:"host"`
+	Rack string  `json:"rack"`
+	Site *string `json:"site,omitempty"`
 	// In TiB.
 	Weight      float64 `json:"weight"`
 	DeviceClass *string `json:"device_class"`

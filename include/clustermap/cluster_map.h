@@ -31,7 +31,8 @@ struct DaemonInfo {
 struct DaemonDetails : DaemonInfo {
   // The highest epoch that the daemon has passed to Client::confirm_alive(), or 0.
   Epoch alive_through_epoch = 0;
-  // The data which the daemon had before this epoch is lost or released, or 0. See ClusterMap::is_daemon_lost().
+  // The data which any disk of the daemon had before this epoch is lost or released, or 0. A later disk may be lost
+  // too, so use ClusterMap::is_daemon_lost().
   Epoch lost_epoch = 0;
   std::string public_key;   // Base64. Empty if it has none.
   std::string instance_id;  // The process of the latest boot.
@@ -127,9 +128,9 @@ class ClusterMap {
   std::optional<DaemonDetails> find_daemon_details(DaemonId daemon_id) const;
   std::vector<DaemonInfo> list_daemons() const;
   std::vector<Tombstone> list_tombstones() const;
-  // Whether peering may stop waiting for the data that the daemon had in `epoch`: an operator has since marked it lost
-  // or released its disk. A daemon that is down, out, replaced or removed is not lost for that reason. Use the newest
-  // map.
+  // Whether peering may stop waiting for the disk that the daemon had in `epoch`: an operator has since marked that
+  // disk lost or released it. A daemon that is down, out, replaced or removed is not lost for that reason. Use the
+  // newest map.
   bool is_daemon_lost(DaemonId daemon_id, Epoch epoch) const;
   // Whether barriers no longer wait for that process of the daemon: another has booted since, or an operator has
   // confirmed its stop, marked it lost, or replaced or removed it. Also true in a map from before the process's boot.

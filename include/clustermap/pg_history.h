@@ -28,6 +28,8 @@ struct PgInterval {
   // False if fewer than `min_size` daemons were acting, or if the primary did not confirm within the interval that it
   // was alive through `first_epoch`. A primary must therefore wait for that confirmation before it serves.
   // If true, peering must wait for the daemons of `mapping.acting` unless ClusterMap::is_daemon_lost(id, last_epoch).
+  // The time before an import is such an interval, the only one without a primary: `mapping.acting` has the pinned
+  // daemons, none of which has booted yet. The disk that a daemon had then answers for it.
   bool may_have_served_writes = false;
 };
 

@@ -167,13 +167,15 @@ bool CopyMover::visit_partners(uint32_t origin, bool is_for_excess, double min_g
   return visit_order(order_, max_deviation, SIZE_MAX);
 }
 
-std::optional<uint32_t> CopyMover::find_target(uint32_t pg_index, uint32_t source) {
+std::optional<uint32_t> CopyMover::find_target(uint32_t pg_index, uint32_t source, bool may_break_rule) {
   const Pg& pg = table_.pgs[pg_index];
   const PgTable::Pool& pool = table_.pools[pg.pool_index];
   std::optional<uint32_t> target;
   const auto search_daemons = [&](const auto& is_acceptable) {
     return visit_partners(source, true, -INFINITY, [&](uint32_t index) {
-      if (is_acceptable(table_.daemons[index]) && table_.permits_move(pg, source, index)) target = index;
+      if (is_acceptable(table_.daemons[index]) && (may_break_rule ? table_.permits_pinned_move(pg_index, source, index)
+                                                                  : table_.permits_move(pg, source, index)))
+        target = index;
       return target.has_value();
     });
   };

@@ -35,7 +35,8 @@ class CopyMover {
   // Returns a move or a chain that lowers the sum of the bytes by which daemons exceed their limit, or nothing.
   std::vector<Move> find_overflow_moves();
   // Returns the least loaded daemon that can take the copy of `source`: one with enough free bytes if there is any.
-  std::optional<uint32_t> find_target(uint32_t pg_index, uint32_t source);
+  // `may_break_rule` selects by PgTable::permits_pinned_move().
+  std::optional<uint32_t> find_target(uint32_t pg_index, uint32_t source, bool may_break_rule = false);
   // Whether `move` is permitted, fits the free bytes, and takes neither daemon beyond its target by over the tolerance.
   bool keeps_balance(const Move& move) const;
 

@@ -138,6 +138,27 @@ bool PgTable::permits_move(const Pg& pg, uint32_t source, uint32_t target) const
   return used_domains.can_add(daemons[target].domains);
 }
 
+bool PgTable::permits_pinned_move(uint32_t pg_index, uint32_t source, uint32_t target) const {
+  const Pg& pg = pgs[pg_index];
+  const Pool& pool = pools[pg.pool_index];
+  const Daemon& daemon = daemons[target];
+  if (!pg.is_pinned || std::ranges::count(pg.daemon_indexes, target) > 0 ||
+      (!pool.has_class(daemon) && daemon.class_index != daemons[source].class_index) ||
+      (!pool.rule.permits_site(daemon.domains.site) && daemon.domains.site != daemons[source].domains.site)) {
+    return false;
+  }
+  const auto entry = initial_placements.find(pg_index);
+  const DaemonIndexes& initial = entry == initial_placements.end() ? pg.daemon_indexes : entry->second;
+  const auto is_within_limit = [&](const auto& get_domain, ptrdiff_t limit) {
+    for (const uint32_t index : initial)
+      limit = std::max(limit, std::ranges::count(initial, get_domain(index), get_domain));
+    return get_domain(source) == get_domain(target) ||
+           std::ranges::count(pg.daemon_indexes, get_domain(target), get_domain) < limit;
+  };
+  return is_within_limit([&](uint32_t index) { return pool.rule.get_domain(daemons[index].domains); }, 1) &&
+         is_within_limit([&](uint32_t index) { return daemons[index].domains.site; }, pool.rule.get_site_limit());
+}
+
 void PgTable::set_daemons(uint32_t pg_index, const DaemonIndexes& indexes) {
   Pg& pg = pgs[pg_index];
   initial_placements.try_emplace(pg_index, pg.daemon_indexes);

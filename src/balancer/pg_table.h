@@ -9,6 +9,7 @@
 
 #include "balancer/movement.h"
 #include "balancer/usage.h"
+#include "map/copies.h"
 #include "map/placement_rule.h"
 
 namespace clustermap::balancer {
@@ -73,6 +74,8 @@ struct PgTable {
   map::DaemonList list_ids(const DaemonIndexes& indexes) const;
   // Whether the rule and the device class permit daemon `target` in place of `source`.
   bool permits_move(const Pg& pg, uint32_t source, uint32_t target) const;
+  // Whether that move leaves a pinned PG no further from the rule and the device class than it was before the plan.
+  bool permits_pinned_move(uint32_t pg_index, uint32_t source, uint32_t target) const;
   void set_daemons(uint32_t pg_index, const DaemonIndexes& indexes);
 
   std::vector<Daemon> daemons;
@@ -93,7 +96,6 @@ struct PgTable {
   absl::flat_hash_map<std::string_view, uint32_t> class_indexes_{{std::string_view(), 0}};
 };
 
-// A daemon that has never booted has not failed.
-inline bool has_failed(const fb::Daemon& daemon) { return !daemon.up() && daemon.up_from_epoch() != 0; }
+using map::has_failed;
 
 }  // namespace clustermap::balancer

@@ -170,7 +170,11 @@ class ReweightPlanner {
     std::ranges::sort(copies);
     for (const auto& [negative_load, pg_index, source] : copies) {
       PgTable::Pg& pg = table_.pgs[pg_index];
-      if (const std::optional<uint32_t> target = pg.is_complete ? mover.find_target(pg_index, source) : std::nullopt) {
+      std::optional<uint32_t> target = pg.is_complete ? mover.find_target(pg_index, source) : std::nullopt;
+      // Placement would find no daemon for this copy either.
+      if (!target && pg.is_complete && pg.is_pinned)
+        target = mover.find_target(pg_index, source, /*may_break_rule=*/true);
+      if (target) {
         mover.apply_move({pg_index, source, *target});
       } else {
         pg.is_complete = false;  // Too few failure domains remain.

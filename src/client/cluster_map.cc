@@ -167,8 +167,10 @@ std::vector<Tombstone> ClusterMap::list_tombstones() const {
 bool ClusterMap::is_daemon_lost(DaemonId daemon_id, Epoch epoch) const {
   const auto* daemon = find_table<fb::Daemon>(*state_, map::make_daemon_key(daemon_id));
   const auto* tombstone = find_table<fb::Tombstone>(*state_, map::make_tombstone_key(daemon_id));
-  if (tombstone != nullptr && tombstone->lost_epoch() > epoch) return true;
-  return daemon != nullptr ? daemon->lost_epoch() > epoch : tombstone == nullptr;
+  const fb::DaemonT current = daemon == nullptr ? fb::DaemonT() : map::unpack_record(*daemon);
+  const fb::TombstoneT retired = tombstone == nullptr ? fb::TombstoneT() : map::unpack_record(*tombstone);
+  return (daemon == nullptr && tombstone == nullptr) ||
+         map::find_awaited_epoch(daemon == nullptr ? nullptr : &current, retired, epoch) > epoch;
 }
 
 bool ClusterMap::is_declared_stopped(DaemonId daemon_id, std::string_view instance_id) const {

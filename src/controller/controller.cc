@@ -248,7 +248,8 @@ class Controller {
 
   void plan_moves(ServiceTime now) {
     balancer_.advance_time(status_.get_analysis(), now);
-    capacity_.set_commands(CapacityGuard::CommandKind::kMarkOut, tracker_.list_mark_outs(now));
+    capacity_.set_commands(CapacityGuard::CommandKind::kMarkOut,
+                           tracker_.list_mark_outs(now, status_.get_analysis().are_all_pgs_active()));
     const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);
     capacity_.set_commands(CapacityGuard::CommandKind::kPoolStep,
                            pool_stepper_.list_steps(records_, replica_.get_state().epoch, is_clean, now));

@@ -42,11 +42,18 @@ RecordSet restore_down_daemons(const RecordSet& records) {
   RecordSet restored = records;
   records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view key, std::string_view value) {
     const auto* record = map::decode_record<fb::Daemon>(value);
-    if (record == nullptr || record->up() || !map::may_hold_data(*record)) return true;
-    if (record->is_in() && record->drained_weight() == 0) return true;
+    if (record == nullptr || record->up()) return true;
+    const auto* tombstone = map::find_decoded<fb::Tombstone>(records, map::make_tombstone_key(record->id()));
+    const bool has_retired_data = tombstone != nullptr && !map::are_all_disks_lost(*tombstone);
+    if (!has_retired_data && !map::may_hold_placed_data(*record)) return true;
+    if (!has_retired_data && record->is_in() && record->drained_weight() == 0) return true;
     fb::DaemonT daemon = map::unpack_record(*record);
     daemon.is_in = true;
     daemon.weight = std::max(daemon.weight, daemon.drained_weight);
+    if (has_retired_data && daemon.weight == 0) {
+      const fb::Daemon& retired = *(*tombstone->disks()->rbegin())->daemon();
+      daemon.weight = std::max(retired.weight(), retired.drained_weight());
+    }
     restored.put_record(key, map::encode_record(daemon));
     return true;
   });

@@ -9,6 +9,7 @@
 #include "base/backoff.h"
 #include "base/encoding.h"
 #include "base/features.h"
+#include "map/copies.h"
 #include "map/flags.h"
 #include "map/racks.h"
 #include "map/schema.h"
@@ -194,7 +195,7 @@ void LivenessTracker::check_down_daemons(const std::vector<const fb::Daemon*>& d
   held_ids_.overdue_out = held_ids_.failed_out = {};
   for (const fb::Daemon* daemon : down_daemons) {
     // A new or replaced daemon is also marked in at its boot, but has had none.
-    if (!daemon->is_in() && daemon->mark_in_on_boot() && daemon->up_from_epoch() != 0 &&
+    if (!daemon->is_in() && daemon->mark_in_on_boot() && (daemon->up_from_epoch() != 0 || daemon->is_imported()) &&
         daemon->down_reason() != fb::DownReason::Replaced) {
       held_ids_.failed_out.push_back(daemon->id());
     }
@@ -355,7 +356,7 @@ bool LivenessTracker::is_boot_delayed(const fb::Daemon& daemon, ServiceTime now)
   return now - get_timers(daemon, now).state_start < backoff.get_delay(doubling_count);
 }
 
-std::vector<PlannedCommand> LivenessTracker::list_mark_outs(ServiceTime now) const {
+std::vector<PlannedCommand> LivenessTracker::list_mark_outs(ServiceTime now, bool are_all_pgs_active) const {
   std::map<DaemonId, EpochNumber> due_boots;
   for (const auto& [id, timers] : timers_) {
     if (!timers.is_up && now - timers.out_timer_start >= settings_.down_out_interval)
@@ -365,6 +366,7 @@ std::vector<PlannedCommand> LivenessTracker::list_mark_outs(ServiceTime now) con
   for (const auto& [id, up_from_epoch] : due_boots) {
     const fb::Daemon* daemon = find_daemon(id);
     if (daemon == nullptr || daemon->up() || !daemon->is_in() || is_flag_set("noout", *daemon)) continue;
+    if (map::is_awaited_import(*daemon) && !are_all_pgs_active) continue;
     fb::DaemonT next = map::unpack_record(*daemon);
     next.is_in = false;
     commands.push_back({json{{"type", "daemon.auto_out"}, {"id", id}, {"up_from_epoch", up_from_epoch}}.dump(),
@@ -432,7 +434,7 @@ std::vector<pb::ReplicaStatus::Warning> LivenessTracker::list_warnings(ServiceTi
                "run `clustermapctl daemon mark-in`, or `clustermapctl daemon mark-out` to keep them out");
   name_daemons(held_ids_.overdue_out, "mark_out_blocked",
                "are down but stay in, because of the flag noout, because their whole rack is down, because too few "
-               "would be in or because others would be too full",
+               "would be in, because others would be too full or because PGs may need their imported data",
                "restart them, or run `clustermapctl daemon mark-out`");
   name_daemons(held_ids_.failed_out, "daemons_failed", "stayed down and were marked out automatically",
                "see `clustermapctl daemon list --down --out`, and restart, replace or remove them");

@@ -49,7 +49,8 @@ class LivenessTracker {
   std::vector<DaemonId> take_beacon_requests(ServiceTime now);
   // Call after list_failures().
   CommandBodies list_boots(ServiceTime now);
-  std::vector<PlannedCommand> list_mark_outs(ServiceTime now) const;
+  // An imported disk that has not booted is listed only if `are_all_pgs_active`, which shows that no PG waits for it.
+  std::vector<PlannedCommand> list_mark_outs(ServiceTime now, bool are_all_pgs_active = false) const;
   // Returns those of the last scan_daemons().
   const CommandBodies& get_witness_changes() const { return witness_changes_; }
   // Names each guard that holds a transition back. Call after the functions above.

@@ -37,6 +37,12 @@ PoolAnalysis sum_pgs(const PgAnalyzer::Pool& pool, EpochNumber& oldest_needed_ep
 
 }  // namespace
 
+bool PgAnalysis::are_all_pgs_active() const {
+  return expects_reports && std::ranges::all_of(pools, [](const auto& entry) {
+           return entry.second.usage.inactive_count() + entry.second.usage.unreported_count() == 0;
+         });
+}
+
 pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis, bool lists_pg_bytes) {
   pb::ControllerAnswer answer;
   answer.set_expects_reports(analysis.expects_reports);
@@ -65,7 +71,7 @@ void PgAnalyzer::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     has_recorded_reports_ |= daemon->fullness() != fb::Fullness::Unreported;
     has_peering_daemon_ |= daemon->serves_by_peering();
     has_failed_daemon_ |= has_failed(daemon->id());
-    if (!map::may_hold_data(*daemon)) return true;
+    if (!map::may_hold_placed_data(*daemon)) return true;
     for (const std::string_view name : map::list_data_classes(*daemon)) used_classes.insert(name);
     return true;
   });
@@ -73,6 +79,7 @@ void PgAnalyzer::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     const auto* tombstone = map::decode_record<fb::Tombstone>(value);
     if (tombstone == nullptr) return true;
     for (const fb::RetiredDisk* disk : *tombstone->disks()) {
+      if (!map::may_hold_placed_data(*disk->daemon())) continue;
       for (const std::string_view name : map::list_data_classes(*disk->daemon())) used_classes.insert(name);
     }
     return true;
@@ -104,10 +111,9 @@ const fb::Daemon* PgAnalyzer::find_daemon(std::optional<DaemonId> id) const {
   return daemon == nullptr ? nullptr : daemon->record;
 }
 
-// A daemon that has never booted has not failed.
 bool PgAnalyzer::has_failed(std::optional<DaemonId> id) const {
   const fb::Daemon* daemon = find_daemon(id);
-  return daemon != nullptr && !daemon->up() && daemon->up_from_epoch() != 0;
+  return daemon != nullptr && map::has_failed(*daemon);
 }
 
 const DaemonReport* PgAnalyzer::find_daemon_report(std::optional<DaemonId> id) const {

@@ -27,6 +27,8 @@ struct PgAnalysis {
   bool expects_reports = false;                  // Some daemon has reported, now or to an earlier leader.
   // The first epoch that a PG may need in order to peer. UINT64_MAX if all are clean, or if no reports are expected.
   EpochNumber oldest_needed_epoch = UINT64_MAX;
+
+  bool are_all_pgs_active() const;
 };
 
 pb::ControllerAnswer make_usage_answer(const PgAnalysis& analysis, bool lists_pg_bytes = false);

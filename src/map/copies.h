@@ -12,11 +12,25 @@ namespace clustermap::map {
 // The `instance_id` of a disk that had not booted in the source of a restore, and may have in the hidden epochs.
 inline constexpr std::string_view kUnknownInstanceId = "unknown";
 
-// False for a disk that has not booted or never been used since its creation or replacement.
+// A disk that has booted may have served through a temporary acting set, whatever its weight.
 inline bool may_hold_data(const fb::Daemon& daemon) {
-  const std::string_view instance_id = to_view(daemon.instance_id());
-  return instance_id == kUnknownInstanceId ||
-         (!instance_id.empty() && (!daemon.is_empty() || daemon.fullness() != fb::Fullness::Unreported));
+  return daemon.is_imported() || !to_view(daemon.instance_id()).empty();
+}
+
+// Whether it may hold data, and placement may have selected it.
+inline bool may_hold_placed_data(const fb::Daemon& daemon) {
+  return may_hold_data(daemon) && (!daemon.is_empty() || daemon.fullness() != fb::Fullness::Unreported ||
+                                   daemon.is_imported() || to_view(daemon.instance_id()) == kUnknownInstanceId);
+}
+
+// Whether its PGs may need data that it has from another system.
+inline bool is_awaited_import(const fb::Daemon& daemon) {
+  return daemon.is_imported() && daemon.lost_epoch() == 0 && daemon.disk_lost_epoch() == 0;
+}
+
+// Whether its PGs miss it. They do not miss a new daemon before its first boot.
+inline bool has_failed(const fb::Daemon& daemon) {
+  return !daemon.up() && (daemon.up_from_epoch() != 0 || may_hold_data(daemon));
 }
 
 inline constexpr size_t kMaxFormerClassCount = 16;

@@ -77,6 +77,11 @@ constexpr ItemField<fb::Daemon> kDaemonFields[] = {
      }},
     {{"lost_epoch", kUnsigned, "What it held before this epoch was marked lost, or released", kOptional},
      write_member<&fb::Daemon::lost_epoch>},
+    {{"disk_lost_epoch", kUnsigned,
+      "What its current disk held before this epoch was marked lost; absent if `lost_epoch` covers that", kOptional},
+     write_member<&fb::Daemon::disk_lost_epoch>},
+    {{"imported", kBoolean, "A pin has placed existing data on its disk, which has not booted since", kOptional},
+     write_member<&fb::Daemon::is_imported>},
     {{"stopped_boot_epoch", kUnsigned, "The `up_from_epoch` of the latest boot whose stop was confirmed", kOptional},
      write_member<&fb::Daemon::stopped_boot_epoch>},
     {{"pg_count", kUnsigned,
@@ -97,6 +102,7 @@ void write_retired_disks(FieldWriter& field_writer, const fb::Tombstone& tombsto
     writer.begin_object();
     writer.write_field("epoch", disk->epoch());
     writer.write_field("removed", disk->is_removed());
+    writer.write_field("lost", is_disk_lost(unpack_record(daemon), tombstone.lost_epoch()));
     writer.write_field("host", to_view(daemon.host()));
     writer.write_field("rack", to_view(daemon.rack()));
     if (daemon.site() != nullptr) writer.write_field("site", to_view(daemon.site()));
@@ -112,6 +118,7 @@ void write_retired_disks(FieldWriter& field_writer, const fb::Tombstone& tombsto
 constexpr Field kRetiredDiskFields[] = {
     {"epoch", kUnsigned, "The epoch that retired it"},
     {"removed", kBoolean, "`daemon.remove` retired it"},
+    {"lost", kBoolean, "`daemon.mark_lost` has named it"},
     {"host", kString},
     {"rack", kString},
     {"site", kString, {}, kOptional},

@@ -7,6 +7,9 @@
 
 // A disk that leaves its daemon may hold the only copy of a write. Its tombstone makes peering wait for it until an
 // operator declares it lost or releases it, and only the release permits its erasure.
+//
+// Each disk records the epochs in which its daemon had it, and its own declaration of loss. A library up to release 0.6
+// reads only `lost_epoch`, which therefore ends at the first epoch of any disk that is not lost.
 namespace clustermap::map {
 
 inline std::string make_tombstone_key(DaemonId id) { return join_parts({kTombstonePrefix, format_key_number(id)}); }
@@ -17,11 +20,17 @@ inline EpochNumber get_retirement_epoch(const fb::Tombstone& tombstone) {
   return disks.size() == 0 ? 0 : disks.Get(disks.size() - 1)->epoch();
 }
 
-// Whether the declaration of loss of `tombstone` follows the last boot of each of its disks.
-inline bool are_all_disks_lost(const fb::Tombstone& tombstone) {
-  return std::all_of(tombstone.disks()->begin(), tombstone.disks()->end(), [&](const fb::RetiredDisk* disk) {
-    return tombstone.lost_epoch() > disk->daemon()->up_from_epoch();
-  });
+// Whether a declaration of loss follows the last boot of `disk`. `lost_epoch` is that of its daemon or its tombstone.
+inline bool is_disk_lost(const fb::DaemonT& disk, uint64_t lost_epoch) {
+  return std::max({lost_epoch, disk.lost_epoch, disk.disk_lost_epoch}) > disk.up_from_epoch;
 }
+
+bool are_all_disks_lost(const fb::Tombstone& tombstone);
+
+inline constexpr uint64_t kNoAwaitedEpoch = UINT64_MAX;
+
+// Returns the first epoch from `epoch` on for which peering must wait for a disk of this daemon id, or kNoAwaitedEpoch.
+// `daemon` is null for a removed daemon, and `tombstone` has no disks if the map has none.
+EpochNumber find_awaited_epoch(const fb::DaemonT* daemon, const fb::TombstoneT& tombstone, EpochNumber epoch);
 
 }  // namespace clustermap::map

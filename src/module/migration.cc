@@ -9,6 +9,7 @@
 #include "module/dependent_records.h"
 #include "module/errors.h"
 #include "module/host_summary.h"
+#include "module/imported_disks.h"
 #include "module/indexes.h"
 #include "module/instance_fences.h"
 #include "module/invariants.h"
@@ -26,6 +27,7 @@ struct Step {
   size_t pass_index = 0;
   int64_t unmatched_entry_count = 0;  // The index entries found so far, less those that the visited records have.
   std::string next_key{};
+  std::optional<bool> has_imported_pool{};  // Absent until it is needed.
 
   bool is_index_kept(std::string_view key) const { return !abi::is_later_index_key(key, formats.target_format); }
 };
@@ -181,6 +183,37 @@ Status require_session_proofs(Step& step, std::string_view key) {
   return {};
 }
 
+// From this record format on, a pin sets `is_imported`.
+constexpr uint32_t kImportedDiskFormat = 6;
+
+bool may_have_unmarked_imports(const Step& step) {
+  return step.formats.source_format < kImportedDiskFormat && step.formats.target_format >= kImportedDiskFormat;
+}
+
+// Only a pool from Ceph has this hash.
+bool has_imported_pool(Step& step) {
+  if (!step.has_imported_pool) {
+    step.has_imported_pool = false;
+    step.transaction.scan_records(map::kPoolPrefix, {}, [&](std::string_view, std::string_view value) {
+      const auto* pool = map::decode_record<fb::Pool>(value);
+      step.has_imported_pool = pool != nullptr && pool->object_hash() == fb::ObjectHash::Rjenkins;
+      return !*step.has_imported_pool;
+    });
+  }
+  return *step.has_imported_pool;
+}
+
+// The balancer of release 0.6 may have released the pins of a daemon that has been in without a boot.
+Status mark_earlier_import(Step& step, std::string_view key) {
+  const auto* record = map::find_decoded<fb::Daemon>(step.transaction, key);
+  if (record == nullptr || record->is_imported() || !is_first_unbooted_disk(step.transaction, *record)) return {};
+  fb::DaemonT daemon = map::unpack_record(*record);
+  daemon.is_imported = (!daemon.is_empty && has_imported_pool(step)) ||
+                       has_pinned_override(step.transaction, make_override_index_prefix(daemon.id));
+  if (daemon.is_imported) step.transaction.send_write(key, map::encode_record(daemon));
+  return {};
+}
+
 Status delete_key(Step& step, std::string_view key) {
   step.transaction.send_write(key, std::nullopt);
   return {};
@@ -207,6 +240,7 @@ constexpr Pass kPasses[] = {
     {.prefix = map::kAgentPrefix,
      .migrate_key = require_session_proofs,
      .is_needed = may_have_unrestricted_enrolled_agents},
+    {.prefix = map::kDaemonPrefix, .migrate_key = mark_earlier_import, .is_needed = may_have_unmarked_imports},
     {map::kTokenPrefix, register_token_owner},
     {map::kFenceOwnerPrefix, prune_fence_scope<map::kFenceOwnerPrefix>},
     {kFencePoolsPrefix, prune_fence_scope<kFencePoolsPrefix>},

@@ -279,13 +279,14 @@ void assume_hidden_boots(Plan& plan) {
   std::set<DaemonId> lost_ids;
   visit_records<fb::Daemon>(plan.records, map::kDaemonPrefix, [&](std::string_view key, const fb::Daemon& record) {
     fb::DaemonT daemon = map::unpack_record(record);
-    const bool is_lost = !daemon.up && daemon.lost_epoch > daemon.up_from_epoch;
+    const bool is_lost = !daemon.up && map::is_disk_lost(daemon, daemon.lost_epoch);
     const bool is_unused = !daemon.up && daemon.instance_id.empty() && !daemon.public_key.empty();
     if (!is_lost && !is_unused && daemon.stopped_boot_epoch == 0) return;
     daemon.stopped_boot_epoch = 0;
     if (is_lost) lost_ids.insert(daemon.id);
     if (is_unused) daemon.instance_id = map::kUnknownInstanceId;
     daemon.lost_epoch = limit_lost_epoch(daemon.lost_epoch, daemon.up_from_epoch);
+    daemon.disk_lost_epoch = limit_lost_epoch(daemon.disk_lost_epoch, daemon.up_from_epoch);
     daemon.version = plan.counters.command_index;
     plan.records.put_record(key, map::encode_record(daemon));
   });
@@ -293,8 +294,9 @@ void assume_hidden_boots(Plan& plan) {
       plan.records, map::kTombstonePrefix, [&](std::string_view key, const fb::Tombstone& record) {
         fb::TombstoneT tombstone = map::unpack_record(record);
         if (tombstone.disks.empty()) return;
-        if (map::are_all_disks_lost(record)) lost_ids.insert(tombstone.id);
         for (const auto& disk : tombstone.disks) {
+          if (map::is_disk_lost(*disk->daemon, record.lost_epoch())) lost_ids.insert(tombstone.id);
+          disk->daemon->disk_lost_epoch = limit_lost_epoch(disk->daemon->disk_lost_epoch, disk->daemon->up_from_epoch);
           tombstone.lost_epoch = limit_lost_epoch(tombstone.lost_epoch, disk->daemon->up_from_epoch);
           disk->daemon->lost_epoch = limit_lost_epoch(disk->daemon->lost_epoch, disk->daemon->up_from_epoch);
           disk->daemon->stopped_boot_epoch = 0;

@@ -135,7 +135,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"admin", R"({"type": "daemon.set_key", "id": 24})"_json},
       {"operator", {{"type", "daemon.replace"}, {"id", 24}, {"public_key", key}}},
       {"operator", R"({"type": "daemon.restore_disk", "id": 24})"_json},
-      {"operator", R"({"type": "daemon.mark_lost", "id": 24, "force": true})"_json},
+      {"operator", R"({"type": "daemon.mark_lost", "id": 24, "epoch": 0, "force": true})"_json},
       {kControllerPrincipal, R"({"type": "witness.set", "witnesses": ["rack:a 1 2", "rack:b 3", "host:c 4"]})"_json},
       {kControllerPrincipal, R"({"type": "daemon.confirm_alive", "confirmations": "1=1 2=1 24=1"})"_json},
       {"operator", R"({"type": "daemon.remove", "id": 24})"_json},

@@ -226,6 +226,7 @@ class DaemonRestoreDisk(TypedDict):
 class DaemonMarkLost(TypedDict):
     type: Literal["daemon.mark_lost"]
     id: int
+    epoch: NotRequired[int]
     if_version: NotRequired[int]
     force: NotRequired[bool]
 

@@ -51,6 +51,8 @@ Daemon = TypedDict(
         "recent_down_count": int,
         "full": NotRequired[bool],
         "lost_epoch": NotRequired[int],
+        "disk_lost_epoch": NotRequired[int],
+        "imported": NotRequired[bool],
         "stopped_boot_epoch": NotRequired[int],
         "pg_count": NotRequired[int],
         "alive_through_epoch": NotRequired[int],
@@ -222,6 +224,7 @@ RetiredDisk = TypedDict(
     {
         "epoch": int,
         "removed": bool,
+        "lost": bool,
         "host": str,
         "rack": str,
         "site": NotRequired[str],

@@ -6,12 +6,31 @@
 
 #include "map/alive_epochs.h"
 #include "map/placement.h"
+#include "map/tombstones.h"
 
 namespace clustermap::client {
 namespace {
 
 // About 50 ms.
 constexpr size_t kMaxPlacementsPerPage = 16'000;
+
+// Returns the daemons of the PG's pin if each still has a first disk that has not booted, and otherwise nothing.
+// A module of release 0.6 did not set `is_imported`. A declaration of loss must follow the interval, so it ends it.
+map::DaemonList list_imported_daemons(const RecordSet& records, PoolId pool_id, uint32_t pg) {
+  const auto entry =
+      map::find_pg_override(records, *map::find_decoded<fb::Pool>(records, map::make_pool_key(pool_id)), pg);
+  if (!entry || !entry->is_pinned) return {};
+  map::DaemonList daemons;
+  for (const uint32_t id : entry->daemon_ids) {
+    const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+    if (daemon != nullptr && ((daemon->up_from_epoch() != 0 && !daemon->is_imported()) || daemon->lost_epoch() != 0 ||
+                              records.find_record(map::make_tombstone_key(id)))) {
+      return {};
+    }
+    daemons.push_back(daemon == nullptr ? std::nullopt : std::optional<DaemonId>(id));
+  }
+  return daemons;
+}
 
 }  // namespace
 
@@ -79,6 +98,11 @@ void PastIntervals::extend_timeline(Timeline& timeline, const ClusterMap& map) c
   if (!pool) return;
   const uint32_t ancestor_pg = map::compute_ancestor_pg(timeline.id.pg, pool->pg_count);
   IntervalState state = make_interval_state(map, map.get_pg_mapping(pool->id, ancestor_pg));
+  const RecordSet& records = map.get_state().contents.records;
+  map::DaemonList imported_ids;
+  if (!state.mapping.primary) imported_ids = list_imported_daemons(records, pool->id, ancestor_pg);
+  const bool is_import = !imported_ids.empty();
+  if (is_import) state.mapping.acting = std::move(imported_ids);
   if (timeline.intervals.empty() || !state.is_same_interval(timeline.state)) {
     if (!timeline.intervals.empty()) timeline.intervals.back().last_epoch = map.get_epoch() - 1;
     timeline.intervals.push_back({map.get_epoch(), last_epoch_, state.mapping, state.min_size});
@@ -88,8 +112,8 @@ void PastIntervals::extend_timeline(Timeline& timeline, const ClusterMap& map) c
     timeline.state = std::move(state);
   }
   PgInterval& interval = timeline.intervals.back();
+  interval.may_have_served_writes |= is_import;
   if (!interval.mapping.primary || timeline.state.up_from_epochs.size() < interval.min_size) return;
-  const RecordSet& records = map.get_state().contents.records;
   interval.may_have_served_writes |=
       map::find_alive_through_epoch(records, *interval.mapping.primary) >= timeline.earliest_start;
 }

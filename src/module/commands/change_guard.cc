@@ -4,11 +4,13 @@
 #include <map>
 #include <set>
 
+#include "map/copies.h"
 #include "map/placement_rule.h"
 #include "module/capacity.h"
 #include "module/commands/acting_sets.h"
 #include "module/commands/daemon_state.h"
 #include "module/failure_domains.h"
+#include "module/imported_disks.h"
 
 namespace clustermap::module {
 namespace {
@@ -65,7 +67,8 @@ class NetEffect {
     RETURN_IF_ERROR(check_in_weight(totals));
     RETURN_IF_ERROR(check_up_weight(totals));
     RETURN_IF_ERROR(check_acting_daemons());
-    return check_vacated_domains();
+    RETURN_IF_ERROR(check_vacated_domains());
+    return check_pinned_copies();
   }
 
   size_t get_unsafe_change_index() const { return unsafe_change_index_; }
@@ -224,7 +227,8 @@ class NetEffect {
     std::vector<DaemonId> ids;
     for (const auto& [key, daemon] : daemons_) {
       if (daemon.previous == nullptr) continue;
-      const bool loses_data = daemon.current == nullptr || (daemon.current->is_empty() && !daemon.previous->is_empty());
+      const bool loses_data =
+          daemon.current == nullptr || (map::may_hold_data(*daemon.previous) && !map::may_hold_data(*daemon.current));
       if (loses_data || (daemon.previous->up() && !daemon.current->up())) ids.push_back(daemon.previous->id());
     }
     if (ids.empty()) return {};
@@ -289,6 +293,29 @@ class NetEffect {
       unsafe_change_index_ = *change_index;
       return make_unsafe_error("", describe_shortage(pool, counter.count_domains(pool)), " after this change");
     });
+  }
+
+  // Placement replaces a pinned daemon that is out or has weight 0 only within the rule, which the pin may break.
+  Status check_pinned_copies() {
+    DomainCounter counter;
+    for (const auto& [key, daemon] : daemons_) {
+      if (daemon.previous == nullptr || daemon.current == nullptr || !daemon.previous->up() ||
+          !is_active(*daemon.previous) || is_active(*daemon.current)) {
+        continue;
+      }
+      unsafe_change_index_ = daemon.last_change_index;
+      const DaemonId id = daemon.current->id();
+      RETURN_IF_ERROR(visit_override_pools(id, [&](PoolId pool_id, std::string_view prefix) -> Status {
+        RETURN_IF_ERROR(records_.check_work_limits());
+        const auto* pool = map::find_decoded<fb::Pool>(records_, map::make_pool_key(pool_id));
+        if (pool == nullptr || counter.count_domains(*pool) >= pool->size() || !has_pinned_override(records_, prefix))
+          return {};
+        return make_unsafe_error("id", "the PGs that are pinned on daemon ", id, " would lose a copy or a shard: ",
+                                 describe_shortage(*pool, counter.count_domains(*pool)),
+                                 "; drain it onto other daemons");
+      }));
+    }
+    return {};
   }
 
   const Transaction& records_;

@@ -12,6 +12,7 @@
 #include "module/commands/table.h"
 #include "module/dependent_records.h"
 #include "module/host_summary.h"
+#include "module/imported_disks.h"
 #include "module/pool_cleanup.h"
 
 namespace clustermap::module {
@@ -46,7 +47,7 @@ Status create_daemon(Transaction& transaction, const Command& command) {
   daemon.weight = command.fields.get_number("weight");
   daemon.device_class = command.fields.get_text("device_class");
   daemon.mark_in_on_boot = true;
-  daemon.is_empty = true;
+  attach_new_disk(transaction, daemon);
   set_public_key(daemon, command);
 
   if (map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(daemon.id)) != nullptr) {
@@ -85,14 +86,12 @@ Status relocate_daemon(Transaction& transaction, const Command& command) {
 Status replace_daemon(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
   RETURN_IF_ERROR(check_key_is_new(transaction, daemon, command.fields.get_text("public_key")));
   RETURN_IF_ERROR(retire_disk(transaction, command, daemon.id, /*is_removal=*/false));
-  daemon.fullness = fb::Fullness::Unreported;
+  attach_new_disk(transaction, daemon);
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::Replaced);
   set_public_key(daemon, command);
   daemon.addresses.clear();
   daemon.instance_id.clear();
   daemon.recent_down_count = 0;
-  daemon.former_classes.clear();
-  daemon.is_empty = true;
   daemon.mark_in_on_boot = true;
   return {};
 }
@@ -116,6 +115,7 @@ Status reweight_daemon(Transaction& transaction, const Command& command, fb::Dae
   const uint64_t recorded_peak = initial != nullptr ? initial->peak_weight() : daemon.peak_weight;
   uint64_t peak_weight = std::max(nominal_weight, recorded_peak);
   const bool is_draining = weight < nominal_weight && (weight == 0 || command.fields.get_number("draining") != 0);
+  if (weight == 0 && daemon.weight > 0) guard_imported_disk(transaction, command, daemon.id);
   daemon.weight = weight;
   daemon.drained_weight = daemon.peak_weight = 0;
   if (daemon.is_empty || weight >= peak_weight || (command.is_forced && !is_draining)) return {};
@@ -141,7 +141,8 @@ Status mark_daemon_in(Transaction& transaction, const Command&, fb::DaemonT& dae
   return {};
 }
 
-Status mark_daemon_out(Transaction&, const Command&, fb::DaemonT& daemon) {
+Status mark_daemon_out(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  if (daemon.is_in) guard_imported_disk(transaction, command, daemon.id);
   daemon.is_in = false;
   daemon.mark_in_on_boot = false;
   return {};
@@ -225,7 +226,17 @@ void estimate_move_fuel(const RecordReader& records, const JsonValue& fields, Fu
   });
 }
 
+// Also true for a command without a weight.
 bool is_zero_weight(const JsonValue& fields) { return fields.get_number("weight") == 0; }
+
+// The guard looks for a pin of the daemon in each pool that has too few failure domains.
+void estimate_exclusion_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
+  if (!is_zero_weight(fields)) return;
+  std::ignore = visit_override_pools(fields.get_number("id"), [&](PoolId, std::string_view) -> Status {
+    estimate.add_references(kMaxCheckedOverrideCount);
+    return estimate.is_saturated() ? make_work_limit_error() : Status();
+  });
+}
 
 constexpr ValueType kWeight{.kind = ValueType::Kind::kNumber,
                             .name = "Weight",
@@ -300,6 +311,7 @@ constexpr CommandType kDaemonTypes[] = {
      .fields = kReweightFields,
      .example = R"({"id": 7, "weight": 3.5})",
      .apply_command = update_daemon<reweight_daemon>,
+     .estimate_fuel = estimate_exclusion_fuel,
      .may_empty_domain = is_zero_weight},
     {.name = "daemon.mark_in",
      .role = Role::kOperator,
@@ -314,6 +326,7 @@ constexpr CommandType kDaemonTypes[] = {
      .fields = kIdFields,
      .example = R"({"id": 7})",
      .apply_command = update_daemon<mark_daemon_out>,
+     .estimate_fuel = estimate_exclusion_fuel,
      .is_priority = true,
      .may_empty_domain = [](const JsonValue&) { return true; }},
     {.name = "daemon.mark_down",

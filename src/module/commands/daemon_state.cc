@@ -1,6 +1,8 @@
 #include "module/commands/daemon_state.h"
 
+#include "map/copies.h"
 #include "module/capacity.h"
+#include "module/commands/evidence_guard.h"
 
 namespace clustermap::module {
 namespace {
@@ -46,6 +48,13 @@ Status check_in_ratio(const RecordReader& records) {
   if (!has_low_in_ratio(totals)) return {};
   return make_unsafe_error("id", "only ", describe_ratio(totals.in_weight, totals.in_weight + totals.excluded_weight),
                            " would be in and not drained, which is less than ", kMinInPercent, "%");
+}
+
+void guard_imported_disk(Transaction& transaction, const Command& command, DaemonId id) {
+  const auto* daemon = map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
+  if (daemon != nullptr && map::is_awaited_import(*daemon) && is_active(*daemon) &&
+      read_totals(transaction).up_count > 0)
+    require_safety(transaction, command, abi::ClaimKind::kSafeToErase, *daemon);
 }
 
 void set_down(fb::DaemonT& daemon, int64_t timestamp_ms, fb::DownReason reason) {

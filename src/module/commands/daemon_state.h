@@ -29,6 +29,11 @@ Status update_daemon(Transaction& transaction, const Command& command) {
 Status check_up_ratio(const RecordReader& records);
 Status check_in_ratio(const RecordReader& records);
 
+// Call it for a daemon that the command takes out of a PG's placement. If its disk is imported, a daemon that was
+// written for release 0.6 would not wait for it, so the command is guarded as if it erased the disk. Until a daemon is
+// up, it is a correction of the import.
+void guard_imported_disk(Transaction& transaction, const Command& command, DaemonId id);
+
 // Does nothing if `daemon` is down.
 void set_down(fb::DaemonT& daemon, int64_t timestamp_ms, fb::DownReason reason);
 

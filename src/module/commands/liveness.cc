@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "map/flags.h"
+#include "map/tombstones.h"
 #include "module/capacity.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
@@ -35,6 +36,7 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
     return make_error(kFailedPrecondition, "features", "daemon ", daemon.id, " lacks the required feature ", name);
   }
   daemon.up = true;
+  daemon.is_imported = false;
   daemon.serves_by_peering = command.fields.get_number("serves_by_peering") != 0;
   daemon.down_reason = fb::DownReason::Unknown;
   daemon.down_reporters.clear();
@@ -52,10 +54,18 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
 }
 
 // A boot command names the `up_from_epoch` that it replaces, so changing that ends every pending one.
+// No process has booted, so what was declared of the latest boot and of its disk still applies.
 Status cancel_boot(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
   RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
   if (daemon.up) return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " is up");
-  daemon.up_from_epoch = transaction.get_header().epoch;
+  const uint64_t boot_epoch = daemon.up_from_epoch;
+  const uint64_t epoch = transaction.get_header().epoch;
+  // A declaration of loss must follow `up_from_epoch`, and precede the next boot.
+  daemon.up_from_epoch = map::is_disk_lost(daemon, daemon.lost_epoch) ? std::max(boot_epoch + 1, epoch - 1) : epoch;
+  for (uint64_t* lost_epoch : {&daemon.lost_epoch, &daemon.disk_lost_epoch}) {
+    if (*lost_epoch > boot_epoch) *lost_epoch = epoch;
+  }
+  if (boot_epoch != 0 && daemon.stopped_boot_epoch == boot_epoch) daemon.stopped_boot_epoch = daemon.up_from_epoch;
   return {};
 }
 

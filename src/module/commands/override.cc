@@ -1,7 +1,9 @@
 #include "map/acting_sets.h"
 #include "map/copies.h"
 #include "map/flags.h"
+#include "module/commands/daemon_state.h"
 #include "module/commands/table.h"
+#include "module/imported_disks.h"
 #include "module/invariants.h"
 
 namespace clustermap::module {
@@ -32,6 +34,16 @@ Status guard_pin(const Transaction& transaction, const Command& command, const f
   return make_unsafe_error("daemons", "the pin breaks the rule of its pool: ", rule_status.error().message);
 }
 
+// `kept_ids` are the daemons that the PG's override names after the command.
+void guard_released_pin(Transaction& transaction, const Command& command, std::string_view key,
+                        std::span<const DaemonId> kept_ids) {
+  const auto* previous = map::find_decoded<fb::Override>(transaction, key);
+  if (previous == nullptr || !previous->is_pinned()) return;
+  for (const DaemonId id : *previous->daemons()) {
+    if (std::ranges::count(kept_ids, id) == 0) guard_imported_disk(transaction, command, id);
+  }
+}
+
 Status set_override(Transaction& transaction, const Command& command) {
   const auto pool = get_pool(transaction, command.fields.get_text("pool"), "pool");
   RETURN_IF_ERROR(pool);
@@ -48,6 +60,8 @@ Status set_override(Transaction& transaction, const Command& command) {
                                  entry.is_pinned ? OverrideCheck::kPinned : OverrideCheck::kAllDaemons));
   if (entry.is_pinned) RETURN_IF_ERROR(guard_pin(transaction, command, **pool, entry));
   if (entry.is_pinned) RETURN_IF_ERROR(record_pinned_classes(transaction, **pool, entry.daemons));
+  if (entry.is_pinned) RETURN_IF_ERROR(mark_imported_disks(transaction, entry.daemons));
+  guard_released_pin(transaction, command, key, entry.daemons);
   return transaction.put_record(key, entry);
 }
 
@@ -56,8 +70,10 @@ Status remove_override(Transaction& transaction, const Command& command) {
   const auto pool = get_pool(transaction, pool_name, "pool");
   RETURN_IF_ERROR(pool);
   const uint32_t pg = command.fields.get_number("pg");
-  return delete_existing_record<fb::Override>(transaction, command, map::make_override_key((*pool)->id(), pg), "pg",
-                                              "the override of pg ", pg, " in pool ", pool_name);
+  const std::string key = map::make_override_key((*pool)->id(), pg);
+  guard_released_pin(transaction, command, key, {});
+  return delete_existing_record<fb::Override>(transaction, command, key, "pg", "the override of pg ", pg, " in pool ",
+                                              pool_name);
 }
 
 // The flags may have changed since the controller planned the step.
@@ -73,8 +89,8 @@ Status balance_override(Transaction& transaction, const Command& command) {
 }
 
 void estimate_set_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
-  estimate.add_references(fields.get_member("daemons").children.size());
-  if (fields.has_member("pinned")) estimate.add_references(4 * fields.get_member("daemons").children.size() + 11);
+  estimate.add_references(2 * fields.get_member("daemons").children.size());
+  if (fields.has_member("pinned")) estimate.add_references(16 * fields.get_member("daemons").children.size() + 11);
 }
 
 // Sets the `number` of each -1 to map::kNoDaemon.
@@ -128,7 +144,7 @@ constexpr CommandType kOverrideTypes[] = {
      .example = R"({"pool": "volumes", "pg": 5})",
      .apply_command = remove_override,
      .estimate_fuel = [](const RecordReader&, const JsonValue&,
-                         FuelEstimate& estimate) { estimate.add_references(1); }},
+                         FuelEstimate& estimate) { estimate.add_references(1 + kMaxShardCount); }},
     {.name = "override.balance",
      .role = Role::kController,
      .summary = "Set or remove an override for the balancer on the leader",

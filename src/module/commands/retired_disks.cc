@@ -13,8 +13,10 @@
 namespace clustermap::module {
 namespace {
 
-// A further disk displaces the oldest, which peering still waits for, but which can no longer be restored.
 constexpr size_t kMaxRetiredDiskCount = 8;
+constexpr size_t kMaxEarlierRangeCount = 8;
+// In the field `epoch` of daemon.mark_lost.
+constexpr uint64_t kCurrentDiskEpoch = 0;
 
 // Returns one without disks if the map has none.
 fb::TombstoneT load_tombstone(const RecordReader& records, DaemonId id) {
@@ -29,14 +31,56 @@ Status store_tombstone(Transaction& transaction, fb::TombstoneT& tombstone) {
   return tombstone.disks.empty() ? transaction.delete_record(key) : transaction.put_record(key, tombstone);
 }
 
-void add_retired_disk(fb::TombstoneT& tombstone, const fb::Daemon& daemon, EpochNumber epoch, bool is_removal) {
-  if (tombstone.disks.size() == kMaxRetiredDiskCount) tombstone.disks.erase(tombstone.disks.begin());
-  fb::RetiredDiskT& disk = *tombstone.disks.emplace_back(std::make_unique<fb::RetiredDiskT>());
-  disk.epoch = epoch;
-  disk.daemon = std::make_unique<fb::DaemonT>(map::unpack_record(daemon));
-  disk.is_removed = is_removal;
-  tombstone.lost_epoch = std::max(tombstone.lost_epoch, daemon.lost_epoch());
-}
+// Every disk of one daemon id.
+struct DaemonDisks {
+  DaemonDisks(const RecordReader& records, DaemonId id) : tombstone(load_tombstone(records, id)) {
+    const auto* stored = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
+    if (stored == nullptr) return;
+    daemon = map::unpack_record(*stored);
+    may_hold_data = map::may_hold_data(*stored);
+    tombstone.lost_epoch = std::max(tombstone.lost_epoch, daemon->lost_epoch);
+    // A module of release 0.6 did not set it.
+    if (daemon->attached_epoch == 0 && !tombstone.disks.empty() && !tombstone.has_returned_disk)
+      daemon->attached_epoch = tombstone.disks.back()->epoch;
+  }
+
+  bool is_lost(const fb::DaemonT& disk) const { return map::is_disk_lost(disk, tombstone.lost_epoch); }
+
+  // Adds the current disk to the tombstone. If that is full, the oldest lost disk leaves it. If none is lost, the
+  // oldest does, and peering waits for the next one in its place.
+  void retire_current_disk(EpochNumber epoch, bool is_removal) {
+    auto& disks = tombstone.disks;
+    if (disks.size() == kMaxRetiredDiskCount) {
+      const auto lost_disk = std::ranges::find_if(disks, [this](const auto& disk) { return is_lost(*disk->daemon); });
+      if (lost_disk == disks.end()) {
+        fb::DaemonT& next = *disks[1]->daemon;
+        next.earlier_ranges.clear();
+        next.attached_epoch = next.disk_lost_epoch = 0;
+      }
+      disks.erase(lost_disk == disks.end() ? disks.begin() : lost_disk);
+    }
+    fb::RetiredDiskT& disk = *disks.emplace_back(std::make_unique<fb::RetiredDiskT>());
+    disk.epoch = epoch;
+    disk.daemon = std::make_unique<fb::DaemonT>(*daemon);
+    disk.is_removed = is_removal;
+  }
+
+  // Sets `lost_epoch` from the declarations of the disks, to at least `min_lost_epoch`, and writes both records.
+  Status store_records(Transaction& transaction, EpochNumber min_lost_epoch) {
+    tombstone.lost_epoch = min_lost_epoch;
+    if (daemon) daemon->lost_epoch = min_lost_epoch;
+    tombstone.lost_epoch = map::find_awaited_epoch(daemon ? &*daemon : nullptr, tombstone, min_lost_epoch);
+    RETURN_IF_ERROR(store_tombstone(transaction, tombstone));
+    if (!daemon) return {};
+    daemon->lost_epoch = tombstone.lost_epoch;
+    if (daemon->disk_lost_epoch <= daemon->lost_epoch) daemon->disk_lost_epoch = 0;
+    return store_daemon(transaction, *daemon);
+  }
+
+  fb::TombstoneT tombstone;
+  std::optional<fb::DaemonT> daemon;  // Absent after a removal.
+  bool may_hold_data = false;         // Of the current disk, as loaded.
+};
 
 bool has_public_key(const fb::DaemonT& daemon, std::string_view public_key) {
   return std::ranges::equal(daemon.public_key, public_key, std::equal_to<uint8_t>());
@@ -47,42 +91,64 @@ Error make_no_tombstone_error(DaemonId id) {
                     " has no tombstone: its disk is in use, was never used, or is already released");
 }
 
-// Ends the waiting for what daemon `id` held before `epoch`. A daemon that has no record counts as lost anyway.
-Status raise_lost_epoch(Transaction& transaction, DaemonId id, EpochNumber epoch) {
-  const auto* stored = map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
-  if (stored == nullptr || stored->lost_epoch() >= epoch) return {};
-  fb::DaemonT daemon = map::unpack_record(*stored);
-  daemon.lost_epoch = epoch;
-  return store_daemon(transaction, daemon);
+Error make_no_disk_error(DaemonId id, uint64_t epoch) {
+  return make_error(kNotFound, "epoch", "daemon ", id, " has no unreleased disk that epoch ", epoch, " retired");
+}
+
+auto find_retired_disk(fb::TombstoneT& tombstone, uint64_t epoch) {
+  return std::ranges::find(tombstone.disks, epoch, [](const auto& entry) { return entry->epoch; });
+}
+
+// Returns the `epoch` of the only disk that a declaration without that field can mean.
+Result<uint64_t> select_lost_disk(const DaemonDisks& disks) {
+  if (disks.tombstone.disks.empty()) return kCurrentDiskEpoch;
+  std::vector<uint64_t> epochs;
+  for (const auto& disk : disks.tombstone.disks) {
+    if (!disks.is_lost(*disk->daemon)) epochs.push_back(disk->epoch);
+  }
+  if (disks.may_hold_data && !disks.daemon->up && !disks.is_lost(*disks.daemon)) epochs.push_back(kCurrentDiskEpoch);
+  if (epochs.size() <= 1) return epochs.empty() ? disks.tombstone.disks.back()->epoch : epochs.front();
+  std::string choices;
+  for (const uint64_t epoch : epochs) {
+    choices += concatenate_text(choices.empty() ? "" : ", ", epoch,
+                                epoch == kCurrentDiskEpoch ? " for the current disk" : " for the disk retired then");
+  }
+  return make_error(kFailedPrecondition, "epoch", "daemon ", disks.tombstone.id, " has ", epochs.size(),
+                    " disks that may hold data; name the lost one by epoch: ", choices);
 }
 
 Status mark_daemon_lost(Transaction& transaction, const Command& command) {
   const DaemonId id = command.fields.get_number("id");
-  const auto* daemon = map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
-  fb::TombstoneT tombstone = load_tombstone(transaction, id);
-  if (daemon == nullptr && tombstone.disks.empty())
-    return make_error(kNotFound, "id", "daemon ", id, " does not exist");
-  RETURN_IF_ERROR(check_version(command, daemon != nullptr ? daemon->version() : tombstone.version));
-  if (tombstone.disks.empty() && daemon->up())
+  DaemonDisks disks(transaction, id);
+  std::optional<fb::DaemonT>& daemon = disks.daemon;
+  if (!daemon && disks.tombstone.disks.empty()) return make_error(kNotFound, "id", "daemon ", id, " does not exist");
+  RETURN_IF_ERROR(check_version(command, daemon ? daemon->version : disks.tombstone.version));
+  const Result<uint64_t> epoch =
+      command.fields.has_member("epoch") ? command.fields.get_number("epoch") : select_lost_disk(disks);
+  RETURN_IF_ERROR(epoch);
+  if (*epoch != kCurrentDiskEpoch) {
+    const auto disk = find_retired_disk(disks.tombstone, *epoch);
+    if (disk == disks.tombstone.disks.end()) return make_no_disk_error(id, *epoch);
+    if (!disks.is_lost(*(*disk)->daemon)) (*disk)->daemon->disk_lost_epoch = *epoch;
+  } else if (!daemon) {
+    return make_error(kNotFound, "epoch", "daemon ", id, " is removed, so it has no current disk");
+  } else if (daemon->up) {
     return make_error(kFailedPrecondition, "id", "daemon ", id, " is up; mark it down first");
-  if (tombstone.has_returned_disk && daemon != nullptr && daemon->up()) {
-    return make_error(kFailedPrecondition, "id", "daemon ", id,
-                      " is up with a returned disk, whose earlier writes the declaration would cover too; stop it, "
-                      "mark it lost and start it again");
+  } else if (!disks.is_lost(*daemon)) {
+    daemon->disk_lost_epoch = transaction.get_header().epoch;
+    // `lost_epoch` declares the stop only once it passes the boot, which an earlier disk may prevent.
+    if (map::find_awaited_epoch(&*daemon, disks.tombstone, 0) < daemon->up_from_epoch)
+      daemon->stopped_boot_epoch = daemon->up_from_epoch;
   }
   RETURN_IF_ERROR(
       require_force(command, "id", "PGs would resume without daemon ", id, ", and lose each write that only it holds"));
-  if (daemon != nullptr && !daemon->up() && daemon->lost_epoch() <= daemon->up_from_epoch())
-    RETURN_IF_ERROR(raise_lost_epoch(transaction, id, transaction.get_header().epoch));
-  if (tombstone.disks.empty()) return {};
-  tombstone.lost_epoch = std::max(tombstone.lost_epoch, tombstone.disks.back()->epoch);
-  RETURN_IF_ERROR(store_tombstone(transaction, tombstone));
-  return raise_lost_epoch(transaction, id, tombstone.disks.back()->epoch);
+  return disks.store_records(transaction, disks.tombstone.lost_epoch);
 }
 
 // That every PG has been active without the disks stays true, so the evidence depends on no other state of the map.
 Status release_disk(Transaction& transaction, const Command& command) {
-  const fb::TombstoneT tombstone = load_tombstone(transaction, command.fields.get_number("id"));
+  DaemonDisks disks(transaction, command.fields.get_number("id"));
+  fb::TombstoneT& tombstone = disks.tombstone;
   if (tombstone.disks.empty()) return make_no_tombstone_error(tombstone.id);
   RETURN_IF_ERROR(check_version(command, tombstone.version));
   if (read_totals(transaction).reporting_count == 0) {
@@ -90,28 +156,37 @@ Status release_disk(Transaction& transaction, const Command& command) {
                                   "no daemon sends status reports, so nothing shows that the data of daemon ",
                                   tombstone.id, " has other copies"));
   }
-  const EpochNumber epoch = tombstone.disks.back()->epoch;
+  // Without evidence, peering must still wait for a returned disk in the epochs before the retirement.
+  EpochNumber min_lost_epoch = tombstone.lost_epoch;
   if (!command.is_forced) {
     // The controller does not know a tombstone of this request.
     if (tombstone.version == transaction.get_header().command_index)
       return make_unsafe_error("id", "this batch changes the tombstone of daemon ", tombstone.id,
                                " before its release");
-    transaction.preconditions.add_claim(abi::ClaimKind::kSafeToRelease, epoch);
+    transaction.preconditions.add_claim(abi::ClaimKind::kSafeToRelease, tombstone.disks.back()->epoch);
+    min_lost_epoch = std::max(tombstone.lost_epoch, tombstone.disks.back()->epoch);
   }
-  RETURN_IF_ERROR(transaction.delete_record(map::make_tombstone_key(tombstone.id)));
-  // `lost_epoch` covers every earlier disk. Without evidence, peering must still wait for a returned one.
-  if (tombstone.has_returned_disk && command.is_forced) return {};
-  return raise_lost_epoch(transaction, tombstone.id, std::max<EpochNumber>(epoch, tombstone.lost_epoch));
+  tombstone.disks.clear();
+  return disks.store_records(transaction, min_lost_epoch);
 }
 
-// Gives `daemon` the fields that describe the disk of `retired`. Its location and weight stay.
-void attach_disk(fb::DaemonT& daemon, const fb::DaemonT& retired) {
+// Gives `daemon` the fields that describe `disk`, from `epoch` on. Its location and weight stay.
+// The disk exists after all, so no earlier declaration of loss applies to it.
+void attach_disk(fb::DaemonT& daemon, const fb::RetiredDiskT& disk, EpochNumber epoch) {
+  const fb::DaemonT& retired = *disk.daemon;
   daemon.public_key = retired.public_key;
   daemon.fullness = retired.fullness;
   daemon.is_empty = retired.is_empty;
-  daemon.mark_in_on_boot = retired.mark_in_on_boot;
+  daemon.is_imported = retired.is_imported;
   daemon.former_classes = retired.former_classes;
   map::record_former_class(daemon, retired.device_class);
+  daemon.attached_epoch = epoch;
+  daemon.disk_lost_epoch = 0;
+  auto& ranges = daemon.earlier_ranges = retired.earlier_ranges;
+  ranges.emplace_back(retired.attached_epoch, disk.epoch);
+  if (ranges.size() <= kMaxEarlierRangeCount) return;
+  ranges[1] = {ranges[0].first_epoch(), ranges[1].end_epoch()};
+  ranges.erase(ranges.begin());
 }
 
 // A disk finds out that it has missed intervals by not knowing its daemon's latest boot, whichever disk made that.
@@ -125,39 +200,50 @@ void adopt_later_boot(fb::DaemonT& daemon, const fb::DaemonT& other) {
 
 Status restore_disk(Transaction& transaction, const Command& command) {
   const DaemonId id = command.fields.get_number("id");
-  fb::TombstoneT tombstone = load_tombstone(transaction, id);
+  DaemonDisks disks(transaction, id);
+  fb::TombstoneT& tombstone = disks.tombstone;
   if (tombstone.disks.empty()) return make_no_tombstone_error(id);
   const uint64_t epoch = command.fields.get_number("epoch", tombstone.disks.back()->epoch);
-  const auto disk = std::ranges::find(tombstone.disks, epoch, [](const auto& entry) { return entry->epoch; });
-  if (disk == tombstone.disks.end())
-    return make_error(kNotFound, "epoch", "daemon ", id, " has no unreleased disk that epoch ", epoch, " retired");
-  const auto* current = map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
-  RETURN_IF_ERROR(check_version(command, current == nullptr ? 0 : current->version()));
-  if (current != nullptr && current->up())
+  const auto entry = find_retired_disk(tombstone, epoch);
+  if (entry == tombstone.disks.end()) return make_no_disk_error(id, epoch);
+  const bool is_removed = !disks.daemon;
+  RETURN_IF_ERROR(check_version(command, is_removed ? 0 : disks.daemon->version));
+  if (!is_removed && disks.daemon->up)
     return make_error(kFailedPrecondition, "id", "daemon ", id, " is up with another disk; stop it first");
 
-  fb::DaemonT daemon = current == nullptr ? *(*disk)->daemon : map::unpack_record(*current);
+  fb::DaemonT daemon = is_removed ? *(*entry)->daemon : *disks.daemon;
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::MarkedDown);
   // Restarts the interval after which the controller marks a down daemon out.
   daemon.down_since_ms = transaction.get_header().timestamp_ms;
-  daemon.lost_epoch = std::max(daemon.lost_epoch, tombstone.lost_epoch);
-  attach_disk(daemon, *(*disk)->daemon);
   for (const auto& other : std::views::reverse(tombstone.disks)) adopt_later_boot(daemon, *other->daemon);
-  tombstone.disks.erase(disk);
-  if (current == nullptr) {
+  const std::unique_ptr<fb::RetiredDiskT> disk = std::move(*entry);
+  tombstone.disks.erase(entry);
+  attach_disk(daemon, *disk, transaction.get_header().epoch);
+  // daemon.replace sets it too, but must not undo an operator's mark-out of the returned disk.
+  const bool was_marked_out = !disk->daemon->is_in && !disk->daemon->mark_in_on_boot && !disks.may_hold_data;
+  if (daemon.is_in || was_marked_out) daemon.mark_in_on_boot = disk->daemon->mark_in_on_boot;
+  if (is_removed) {
     daemon.site = map::find_rack_site(transaction, daemon.rack);
     RETURN_IF_ERROR(check_new_daemon(transaction, daemon));
-  } else if (map::may_hold_data(*current)) {
-    add_retired_disk(tombstone, *current, transaction.get_header().epoch, /*is_removal=*/false);
+  } else if (disks.may_hold_data) {
+    disks.retire_current_disk(transaction.get_header().epoch, /*is_removal=*/false);
   }
+  // `lost_epoch` may fall, so the other disks and the latest process keep what it has declared of them.
+  for (const auto& other : tombstone.disks)
+    other->daemon->disk_lost_epoch = std::max(other->daemon->disk_lost_epoch, tombstone.lost_epoch);
+  if (tombstone.lost_epoch >= daemon.up_from_epoch) daemon.stopped_boot_epoch = daemon.up_from_epoch;
   tombstone.has_returned_disk = true;
-  RETURN_IF_ERROR(store_tombstone(transaction, tombstone));
-  return store_daemon(transaction, daemon);
+  disks.daemon = std::move(daemon);
+  return disks.store_records(transaction, /*min_lost_epoch=*/0);
 }
 
 constexpr Field kRetiredDiskIdFields[] = {kDaemonIdField};
 constexpr Field kRestoreDiskFields[] = {
     kDaemonIdField, {"epoch", kUnsigned, "The `epoch` of the disk in the tombstone (default: the latest)", kOptional}};
+
+constexpr Field kMarkLostFields[] = {
+    kDaemonIdField,
+    {"epoch", kUnsigned, "The `epoch` of a disk in the tombstone, or 0 for the current disk", kOptional}};
 
 constexpr CommandType kRetiredDiskTypes[] = {
     {.name = "daemon.release_disk",
@@ -173,7 +259,8 @@ constexpr CommandType kRetiredDiskTypes[] = {
     {.name = "daemon.restore_disk",
      .role = Role::kOperator,
      .summary = "Return an unreleased disk to its daemon, so that it can boot with its key",
-     .details = "Creates a removed daemon again. Otherwise the daemon must be down, and its current disk is retired",
+     .details = "Creates a removed daemon again. Otherwise the daemon must be down, and its current disk is retired. "
+                "The returned disk is no longer lost",
      .fields = kRestoreDiskFields,
      .example = R"({"id": 7})",
      .apply_command = restore_disk,
@@ -181,10 +268,10 @@ constexpr CommandType kRetiredDiskTypes[] = {
      .get_traits = get_constant_traits<abi::CommandTraits{.needs_exact_epoch = true}>},
     {.name = "daemon.mark_lost",
      .role = Role::kOperator,
-     .summary = "Declare the data of a down daemon or of a tombstone lost, so that PGs stop waiting for it",
-     .details = "Sets `lost_epoch`. For a daemon that is up, it covers only the tombstone. It always needs `force`",
+     .summary = "Declare the disk of a down daemon or of a tombstone lost, so that PGs stop waiting for it",
+     .details = "It covers one disk, so it needs `epoch` if several are neither lost nor up. It always needs `force`",
      .consequence = "can permanently lose acknowledged writes that only this daemon holds",
-     .fields = kRetiredDiskIdFields,
+     .fields = kMarkLostFields,
      .example = R"({"id": 7, "force": true})",
      .apply_command = mark_daemon_lost,
      .estimate_fuel = estimate_tombstone_fuel,
@@ -195,7 +282,10 @@ constexpr CommandType kRetiredDiskTypes[] = {
 
 Status retire_disk(Transaction& transaction, const Command& command, DaemonId id, bool is_removal) {
   const fb::Daemon& daemon = *map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
-  if (!map::may_hold_data(daemon)) return {};
+  DaemonDisks disks(transaction, id);
+  const auto is_lost = [&](const auto& disk) { return disks.is_lost(*disk->daemon); };
+  const bool removes_retired_data = is_removal && !std::ranges::all_of(disks.tombstone.disks, is_lost);
+  if (!disks.may_hold_data && !removes_retired_data) return {};
   // A daemon without the feature stops waiting for a removed disk, and its operator may erase one without a release.
   // The command also tells barriers that the process has stopped, which only the peering of its PGs can show.
   if (!is_feature_required(transaction, Feature::kTombstones) || (!daemon.up() && map::may_serve_stale_map(daemon))) {
@@ -203,10 +293,21 @@ Status retire_disk(Transaction& transaction, const Command& command, DaemonId id
   } else if (daemon.up()) {
     require_safety(transaction, command, abi::ClaimKind::kSafeToStop, daemon);
   }
-  fb::TombstoneT tombstone = load_tombstone(transaction, id);
-  add_retired_disk(tombstone, daemon, transaction.get_header().epoch, is_removal);
-  tombstone.has_returned_disk = false;
-  return store_tombstone(transaction, tombstone);
+  if (!disks.may_hold_data) return {};
+  disks.retire_current_disk(transaction.get_header().epoch, is_removal);
+  disks.tombstone.has_returned_disk = false;
+  return store_tombstone(transaction, disks.tombstone);
+}
+
+void attach_new_disk(const RecordReader& records, fb::DaemonT& daemon) {
+  const auto* tombstone = map::find_decoded<fb::Tombstone>(records, map::make_tombstone_key(daemon.id));
+  daemon.fullness = fb::Fullness::Unreported;
+  daemon.former_classes.clear();
+  daemon.is_empty = true;
+  daemon.is_imported = false;
+  daemon.earlier_ranges.clear();
+  daemon.attached_epoch = tombstone == nullptr ? EpochNumber(0) : map::get_retirement_epoch(*tombstone);
+  daemon.disk_lost_epoch = 0;
 }
 
 void estimate_tombstone_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
@@ -225,7 +326,7 @@ Status check_key_is_not_retired(const RecordReader& records, DaemonId id, std::s
 }
 
 Status check_key_is_new(const RecordReader& records, const fb::DaemonT& daemon, std::string_view public_key) {
-  if (!daemon.instance_id.empty() && has_public_key(daemon, public_key)) {
+  if ((!daemon.instance_id.empty() || daemon.is_imported) && has_public_key(daemon, public_key)) {
     return make_error(kFailedPrecondition, "public_key", "public_key is the current key of daemon ", daemon.id,
                       ", with which the old disk could still boot; generate a new key");
   }

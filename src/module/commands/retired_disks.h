@@ -9,6 +9,9 @@ namespace clustermap::module {
 // the preconditions of that step to the request.
 Status retire_disk(Transaction& transaction, const Command& command, DaemonId id, bool is_removal);
 
+// Resets the fields that describe the disk, except for its key.
+void attach_new_disk(const RecordReader& records, fb::DaemonT& daemon);
+
 // The CommandType::estimate_fuel of a command that reads or writes the tombstone of its `id`.
 void estimate_tombstone_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate);
 

@@ -104,6 +104,35 @@ TEST_F(PgHistoryTest, IntervalServesOnlyWithMinSizeAndAConfirmationWithinIt) {
   EXPECT_THAT(list_intervals({1, 0}, 2).at(0), match_interval(2, 2, 0, {0, 1, 2}, true));
 }
 
+TEST_F(PgHistoryTest, TimeBeforeAnImportMayHaveServedUntilADiskBootsOrIsLost) {
+  for (DaemonId id = 0; id < 4; ++id) {
+    fb::DaemonT daemon = test::make_daemon(id, 1, 1);
+    daemon.up = false;
+    daemon.up_from_epoch = 0;
+    put_daemon(daemon);
+  }
+  fb::PoolT pool = test::make_pool(1, 2, 3);
+  pool.min_size = 2;
+  pool.placement_version = 2;
+  put_pool(pool);
+  for (uint32_t pg = 0; pg < 2; ++pg) {
+    fb::OverrideT pin = test::make_override(1, pg, {0, 1, 2 + pg});
+    pin.is_pinned = true;
+    builder.put_object(pin);
+  }
+  seal_epoch();
+  set_up(2, true);
+  seal_epoch();
+  daemons[3].lost_epoch = 3;
+  put_daemon(daemons[3]);
+  seal_epoch();
+  const auto none = std::nullopt;
+  EXPECT_THAT(list_intervals({1, 0}, 1), testing::ElementsAre(match_interval(1, 1, 0, {0, 1, 2}, true),
+                                                              match_interval(2, 3, 0, {none, none, 2}, false)));
+  EXPECT_THAT(list_intervals({1, 1}, 1), testing::ElementsAre(match_interval(1, 2, 1, {0, 1, 3}, true),
+                                                              match_interval(3, 3, 1, {none, none, none}, false)));
+}
+
 TEST_F(PgHistoryTest, IntervalsFollowAncestorsAndActingSets) {
   create_small_cluster();
   for (const uint32_t pg_count : {2, 3, 4}) {

@@ -1,3 +1,7 @@
+#include <random>
+
+#include "map/serving.h"
+#include "map/tombstones.h"
 #include "unit/module/fixture.h"
 
 namespace clustermap::module_support {
@@ -19,6 +23,16 @@ class TombstoneTest : public ModuleTest {
     json boot = make_daemon_boot(id, get_item(fmt::format("/v1/daemons/{}", id))["up_from_epoch"].get<uint64_t>());
     boot.update({{"public_key", make_public_key(key_seed)}, {"instance_id", fmt::format("boot-{}", map.epoch)}});
     return apply_json(boot, kControllerPrincipal);
+  }
+  const fb::Daemon* find_daemon(DaemonId id) {
+    return map::find_decoded<fb::Daemon>(map.records, map::make_daemon_key(id));
+  }
+  // As ClusterMap::is_daemon_lost() for a daemon that exists.
+  bool is_lost(DaemonId id, EpochNumber epoch) {
+    const fb::DaemonT daemon = map::unpack_record(*find_daemon(id));
+    const auto* tombstone = map::find_decoded<fb::Tombstone>(map.records, map::make_tombstone_key(id));
+    return map::find_awaited_epoch(&daemon, tombstone ? map::unpack_record(*tombstone) : fb::TombstoneT(), epoch) >
+           epoch;
   }
   bool has_warning() {
     return std::ranges::count(list_field("/v1/health", "code", "warnings"), "disks_unreleased") > 0;
@@ -93,6 +107,136 @@ TEST_F(TombstoneTest, MarkLostNamesATombstoneAndSparesTheSuccessor) {
   EXPECT_EQ(get_item("/v1/daemons/2")["lost_epoch"], retirement_epoch);
   ASSERT_EQ(replace_disk(2, 101), "applied");
   EXPECT_EQ(get_item("/v1/tombstones/2")["lost"], false);
+}
+
+TEST_F(TombstoneTest, MarkLostCoversOneDiskAndRefusesToGuessWhich) {
+  ASSERT_EQ(replace_disk(2, 100), "applied");
+  const uint64_t retirement_epoch = map.epoch;
+  ASSERT_EQ(boot_disk(2, 100), "applied");
+  const EpochNumber boot_epoch = map.epoch;
+  EXPECT_EQ(change_daemon("mark_lost", 2, {{"epoch", 0}}), "failed_precondition id");
+  ASSERT_EQ(change_daemon("mark_down", 2), "applied");
+  EXPECT_EQ(change_daemon("mark_lost", 2), "failed_precondition epoch");
+  EXPECT_EQ(change_daemon("mark_lost", 2, {{"epoch", 1}}), "not_found epoch");
+  ASSERT_EQ(change_daemon("mark_lost", 2, {{"epoch", 0}}), "applied");
+  EXPECT_TRUE(is_lost(2, boot_epoch));
+  EXPECT_TRUE(map::is_declared_stopped(*find_daemon(2)));
+  EXPECT_FALSE(is_lost(2, 1));
+  EXPECT_EQ(find_daemon(2)->lost_epoch(), 0);
+  EXPECT_EQ(get_item("/v1/tombstones/2")["disks"][0]["lost"], false);
+  ASSERT_EQ(change_daemon("mark_lost", 2, {{"epoch", retirement_epoch}}), "applied");
+  EXPECT_GT(find_daemon(2)->lost_epoch(), boot_epoch);
+}
+
+TEST_F(TombstoneTest, ReturnedDiskIsNotLostAndItsProcessStaysStopped) {
+  ASSERT_EQ(change_daemon("mark_down", 2), "applied");
+  ASSERT_EQ(change_daemon("mark_lost", 2), "applied");
+  ASSERT_EQ(replace_disk(2, 100), "applied");
+  ASSERT_EQ(change_daemon("restore_disk", 2), "applied");
+  EXPECT_FALSE(is_lost(2, 1));
+  EXPECT_TRUE(map::is_declared_stopped(*find_daemon(2)));
+}
+
+// The model has the boot epochs of each disk, by the seed of its key, and whether a declaration has followed each.
+TEST_F(TombstoneTest, DeclarationsCoverExactlyTheBootsOfTheirDisks) {
+  const TestMap initial_map = map;
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    map = initial_map;
+    std::mt19937 random_engine(seed);
+    std::map<uint64_t, std::map<uint64_t, bool>> boots{{2, {{1, false}}}};
+    std::map<uint64_t, uint64_t> retired_keys;  // By epoch.
+    uint64_t key = 2;
+    const auto set_lost = [&](uint64_t disk_key, bool is_lost) {
+      for (auto& [epoch, is_boot_lost] : boots[disk_key]) is_boot_lost = is_lost;
+    };
+    const auto switch_disk = [&](uint64_t next_key) { retired_keys[map.epoch] = std::exchange(key, next_key); };
+    ASSERT_EQ(change_daemon("mark_down", 2), "applied");
+    for (uint64_t step = 0; step < 14; ++step) {
+      const auto retired = std::next(retired_keys.begin(), random_engine() % std::max<size_t>(retired_keys.size(), 1));
+      const uint32_t action = random_engine() % (retired_keys.empty() ? 4 : 7);
+      if (action <= 1 && retired_keys.size() < 8) {
+        ASSERT_EQ(replace_disk(2, 100 + step), "applied");
+        switch_disk(100 + step);
+      }
+      if (action <= 2) {
+        ASSERT_EQ(boot_disk(2, key), "applied");
+        boots[key][map.epoch] = false;
+        ASSERT_EQ(change_daemon("mark_down", 2), "applied");
+      } else if (action <= 4) {
+        ASSERT_EQ(change_daemon("mark_lost", 2, {{"epoch", action == 3 ? 0 : retired->first}}), "applied");
+        set_lost(action == 3 ? key : retired->second, true);
+      } else if (action == 5) {
+        ASSERT_EQ(change_daemon("restore_disk", 2, {{"epoch", retired->first}}), "applied");
+        switch_disk(retired_keys.extract(retired).mapped());
+        set_lost(key, false);
+      } else {
+        ASSERT_EQ(change_daemon("release_disk", 2), "applied");
+        for (const auto& [epoch, retired_key] : std::exchange(retired_keys, {})) set_lost(retired_key, true);
+      }
+      // Until a returned disk boots, it also stands for the latest boot of another.
+      const uint64_t latest_boot_epoch = find_daemon(2)->up_from_epoch();
+      for (const auto& [disk_key, disk_boots] : boots) {
+        for (const auto& [epoch, is_boot_lost] : disk_boots) {
+          SCOPED_TRACE(fmt::format("seed {}, step {}, boot in epoch {}", seed, step, epoch));
+          if (!is_boot_lost) ASSERT_LE(find_daemon(2)->lost_epoch(), epoch);
+          if (!is_boot_lost || epoch != latest_boot_epoch) ASSERT_EQ(is_lost(2, epoch), is_boot_lost);
+        }
+      }
+    }
+  }
+}
+
+TEST_F(TombstoneTest, BootedDiskWithoutWeightLeavesOne) {
+  ASSERT_EQ(change_daemon("reweight", 2, {{"weight", 0}}), "applied");
+  ASSERT_EQ(replace_disk(2, 100), "applied");
+  ASSERT_EQ(change_daemon("release_disk", 2), "applied");
+  ASSERT_EQ(boot_disk(2, 100), "applied");
+  ASSERT_EQ(change_daemon("remove", 2), "applied");
+  EXPECT_TRUE(has_warning());
+}
+
+TEST_F(TombstoneTest, RemovalIsGuardedForARetiredDiskUntilThatIsLost) {
+  ASSERT_EQ(replace_disk(2, 100), "applied");
+  ASSERT_EQ(change_daemon("mark_out", 2), "applied");
+  map.adds_evidence = false;
+  const json removal = {{"type", "daemon.remove"}, {"id", 2}};
+  EXPECT_EQ(apply_json(removal), "stale_evidence");
+  ASSERT_EQ(change_daemon("mark_lost", 2), "applied");
+  EXPECT_EQ(apply_json(removal), "applied");
+}
+
+TEST_F(TombstoneTest, BootOfAReturnedDiskUndoesOnlyAnAutomaticMarkOut) {
+  for (const DaemonId id : {2, 6}) {
+    ASSERT_EQ(replace_disk(id, 100), "applied");
+    if (id == 2) {
+      map.apply_valid_command({{"type", "daemon.auto_out"}, {"id", id}, {"up_from_epoch", 1}}, kControllerPrincipal);
+    } else {
+      ASSERT_EQ(change_daemon("mark_out", id), "applied");
+    }
+    ASSERT_EQ(change_daemon("restore_disk", id), "applied");
+    ASSERT_EQ(boot_disk(id, id), "applied");
+    EXPECT_EQ(find_daemon(id)->is_in(), id == 2);
+  }
+}
+
+TEST_F(TombstoneTest, CancelledBootKeepsEachDeclaration) {
+  for (const DaemonId id : {2, 6}) {
+    ASSERT_EQ(change_daemon("mark_down", id), "applied");
+    ASSERT_EQ(id == 2 ? change_daemon("mark_lost", id) : change_daemon("confirm_stopped", id, {{"up_from_epoch", 1}}),
+              "applied");
+    for (int count = 0; count < 3; ++count) {
+      ++map.epoch;
+      const uint64_t boot_epoch = find_daemon(id)->up_from_epoch();
+      map.apply_valid_command({{"type", "daemon.cancel_boot"}, {"id", id}, {"up_from_epoch", boot_epoch}},
+                              kControllerPrincipal);
+      EXPECT_GT(find_daemon(id)->up_from_epoch(), boot_epoch);
+      EXPECT_TRUE(map::is_declared_stopped(*find_daemon(id)));
+      EXPECT_EQ(is_lost(id, find_daemon(id)->up_from_epoch()), id == 2);
+    }
+    ASSERT_EQ(boot_disk(id, id), "applied");
+    ASSERT_EQ(change_daemon("mark_down", id), "applied");
+    EXPECT_FALSE(map::is_declared_stopped(*find_daemon(id)));
+  }
 }
 
 TEST_F(TombstoneTest, RestoredDiskHasItsRecordAndBoots) {
