@@ -5,6 +5,7 @@
 // The object NAMESPACE/NAME belongs to that namespace. An INSTANCE_ID that is bound to a key needs that KEY_FILE.
 // The replacement of a fenced instance is given the fence's epoch as MIN_EPOCH, and then needs no barrier.
 #include <iostream>
+#include <random>
 #include <sstream>
 #include <thread>
 
@@ -55,11 +56,11 @@ int main(int argc, char** argv) try {
   std::istringstream identity(argv[3]);
   std::getline(std::getline(identity, options.client_name, '/'), options.instance_id);
   clustermap::Client client(options, clustermap::PrivateKey::load_file(argv[2]));
-  if (argc == 6) {
-    client.wait_for_epoch(std::stoull(argv[5]));
-  } else {
-    client.wait_until_fresh();
-  }
+  // Only the epochs until its start can fence a predecessor. A later one may never reach the daemons without quorum.
+  const clustermap::Epoch min_epoch =
+      (argc == 6 ? client.wait_for_epoch(std::stoull(argv[5])) : client.wait_until_fresh()).get_epoch();
+  std::random_device random_source;
+  const uint64_t session_id = std::uniform_int_distribution<uint64_t>()(random_source);
   std::cout << client.get_instance_id() << '\n';
   uint64_t request_number = 0;
   for (std::string line; std::getline(std::cin, line);) {
@@ -71,8 +72,12 @@ int main(int argc, char** argv) try {
       throw std::invalid_argument("the line '" + line + "' is neither 'put NAME VALUE' nor 'get NAME'");
     }
     std::getline(words >> std::ws, value);
-    const object_store::Json request = {
-        {"type", type}, {"name", name}, {"value", value}, {"request_number", ++request_number}};
+    const object_store::Json request = {{"type", type},
+                                        {"name", name},
+                                        {"value", value},
+                                        {"min_epoch", min_epoch},
+                                        {"session_id", session_id},
+                                        {"request_number", ++request_number}};
     std::cout << object_store::send_request(client, argv[4], request) << '\n';
   }
 } catch (const std::exception& error) {

@@ -142,7 +142,7 @@ class Daemon {
 
   std::shared_ptr<PrimaryPg> find_primary(const Json& request) {
     std::unique_lock lock(mutex_);
-    const Epoch epoch = request.at("epoch");
+    const Epoch epoch = request.value("min_epoch", request.at("epoch").get<Epoch>());
     if (!map_condition_.wait_for(lock, kEpochTimeout, [&] { return map_.get_epoch() >= epoch; })) {
       throw std::runtime_error("the daemon lacks the client's epoch");
     }

@@ -35,7 +35,8 @@ void LocalCopies::record_boot(const ClusterMap& map) {
       !is_newer_than_map) {
     Epoch last_used_epoch = 0;
     for (const Json& copy : get_member(document, "copies")) {
-      last_used_epoch = std::max(last_used_epoch, copy.value("ballot", Ballot{}).first);
+      last_used_epoch =
+          std::max({last_used_epoch, copy.value("ballot", Ballot{}).first, copy.value("started_epoch", Epoch{0})});
     }
     patch["absent_after_epoch"] = last_used_epoch;
   }
@@ -87,6 +88,7 @@ Json LocalCopies::handle_request(const Json& request) {
                    get_boot_time() + Duration(request.at("duration_ms"))};
     return client_.get_map().get_epoch();
   }
+  if (type == "authorize") return authorize_request(client_, id.pool_id, request.at("request"));
   if (type == "read") return read_objects(id, request.at("names"));
 
   // A call that timed out may arrive after the next one.

@@ -32,14 +32,11 @@ std::set<DaemonId> Peering::activate_pg() {
   // The latest comes first, so that an error names the daemons with the latest writes.
   const std::vector<clustermap::PgInterval> intervals = query_past_intervals();
   for (const clustermap::PgInterval& interval : std::views::reverse(intervals)) check_interval(interval);
+  select_object_sources();
 
   // The map with the new acting set starts another interval, whose primary peers again.
   if (const std::vector<DaemonId> chosen_ids = choose_acting_set(); chosen_ids != acting_ids) {
-    if (chosen_ids == list_ids(pg_.mapping.up)) {
-      pg_.client.clear_acting_set(pg_.map, pg_.id.pool_id, pg_.id.pg);
-    } else {
-      pg_.client.request_acting_set(pg_.map, pg_.id.pool_id, pg_.id.pg, {chosen_ids.begin(), chosen_ids.end()});
-    }
+    request_acting_set(chosen_ids);
     throw std::runtime_error("it has requested the acting set " + Json(chosen_ids).dump());
   }
 
@@ -58,6 +55,19 @@ std::set<DaemonId> Peering::activate_pg() {
     if (!changes.contains(id) && !copy.manifest.empty()) stray_ids.insert(id);
   }
   return stray_ids;
+}
+
+// A daemon outside `up` may have booted since the interval's first map, so the request is made on the newest.
+void Peering::request_acting_set(const std::vector<DaemonId>& ids) const {
+  const ClusterMap map = pg_.client.get_map();
+  const clustermap::PgMapping mapping = map.get_pg_mapping(pg_.id.pool_id, pg_.id.pg);
+  if (mapping.up != pg_.mapping.up || mapping.acting != pg_.mapping.acting)
+    throw std::runtime_error("its interval has ended");
+  if (ids == list_ids(mapping.up)) {
+    pg_.client.clear_acting_set(map, pg_.id.pool_id, pg_.id.pg);
+  } else {
+    pg_.client.request_acting_set(map, pg_.id.pool_id, pg_.id.pg, {ids.begin(), ids.end()});
+  }
 }
 
 void Peering::query_copies(const std::vector<std::optional<DaemonId>>& daemons) {
@@ -85,16 +95,38 @@ DaemonId Peering::find_newest_copy() const {
   return std::ranges::max_element(copies_, {}, get_position)->first;
 }
 
+// Only a partial copy can have a write of a later interval than the newest complete one, after the complete copies of
+// that interval were lost. That write may be acknowledged, so it is kept.
+void Peering::select_object_sources() {
+  const DaemonId newest_id = find_newest_copy();
+  const CopyInfo& newest_copy = copies_.at(newest_id);
+  manifest_ = newest_copy.manifest;
+  for (const auto& [name, version] : manifest_) source_ids_[name] = newest_id;
+  for (const auto& [id, copy] : copies_) {
+    for (const auto& [name, version] : copy.manifest) {
+      if (version.first <= newest_copy.started_epoch || version <= manifest_[name]) continue;
+      manifest_[name] = version;
+      source_ids_[name] = id;
+    }
+  }
+}
+
 // Returns the changes that then make the copy complete. A copy that lacks only one write is never marked as partial.
 Json Peering::push_all_but_last_changes(DaemonId target_id) {
-  const DaemonId source_id = find_newest_copy();
-  const Manifest& manifest = copies_.at(source_id).manifest;
-  const std::vector<std::string> names = list_outdated_objects(target_id);
+  const DaemonId newest_id = find_newest_copy();
+  const auto get_source_id = [&](const std::string& name) {
+    return source_ids_.contains(name) ? source_ids_.at(name) : newest_id;
+  };
+  std::vector<std::string> names = list_outdated_objects(target_id);
+  if (names.empty()) return Json::object();
+  std::ranges::sort(names, {}, get_source_id);
   for (std::span<const std::string> remaining_names = names;;) {
-    Json objects = pg_.read_changes(source_id, remaining_names);
+    const DaemonId source_id = get_source_id(remaining_names.front());
+    const auto source_end = std::ranges::upper_bound(remaining_names, source_id, {}, get_source_id);
+    Json objects = pg_.read_changes(source_id, {remaining_names.begin(), source_end});
     for (const auto& [name, object] : objects.items()) {
       const Ballot version = object.is_null() ? Ballot{} : object.get<Object>().version;
-      if (version != (manifest.contains(name) ? manifest.at(name) : Ballot{})) {
+      if (version != (manifest_.contains(name) ? manifest_.at(name) : Ballot{})) {
         throw std::runtime_error("the copy of daemon " + std::to_string(source_id) + " has changed since its query");
       }
     }
@@ -292,14 +324,25 @@ std::set<DaemonId> Peering::list_removed_daemons(Epoch first_epoch, const Cluste
   return ids;
 }
 
+// Whether the daemon has the disk that it had in `import_epoch`, before any disk had booted. A new disk has a new key.
+bool Peering::has_imported_disk(DaemonId id, Epoch import_epoch) const {
+  const ClusterMap map = pg_.client.get_map();
+  const std::vector<clustermap::Tombstone> tombstones = map.list_tombstones();
+  if (std::ranges::count(tombstones, id, &clustermap::Tombstone::id) == 0) return !map.is_daemon_lost(id, import_epoch);
+  return pg_.client.fetch_past_map(import_epoch, map).find_daemon_details(id).value().public_key ==
+         map.find_daemon_details(id).value().public_key;
+}
+
 // Every acting daemon has every acknowledged write of its interval, so one process that has run since suffices.
 // A restarted daemon cannot tell whether its disk has returned to a snapshot. It needs a second answer, unless every
 // other daemon is lost. That a daemon is down and out says nothing about its data.
 void Peering::check_interval(const clustermap::PgInterval& interval) const {
   if (!interval.may_have_served_writes) return;
   const std::vector<DaemonId> ids = list_ids(interval.mapping.acting);
+  const bool is_import = !interval.mapping.primary;
   const auto has_answered = [&](DaemonId id) {
-    return copies_.contains(id) && copies_.at(id).was_in_use(interval.first_epoch);
+    return copies_.contains(id) &&
+           (is_import ? has_imported_disk(id, interval.last_epoch) : copies_.at(id).was_in_use(interval.first_epoch));
   };
   const auto may_be_complete = [&](DaemonId id) {
     return has_answered(id) && !copies_.at(id).has_absence_in(interval);
@@ -323,7 +366,7 @@ void Peering::check_interval(const clustermap::PgInterval& interval) const {
 }
 
 std::vector<std::string> Peering::list_outdated_objects(DaemonId id) const {
-  return list_differences(copies_.at(id).manifest, copies_.at(find_newest_copy()).manifest);
+  return list_differences(copies_.at(id).manifest, manifest_);
 }
 
 std::vector<DaemonId> Peering::list_complete_copies() const {

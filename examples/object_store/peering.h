@@ -32,6 +32,8 @@ class Peering {
  private:
   void query_copies(const std::vector<std::optional<DaemonId>>& daemons);
   DaemonId find_newest_copy() const;
+  void select_object_sources();
+  void request_acting_set(const std::vector<DaemonId>& ids) const;
   Json push_all_but_last_changes(DaemonId target_id);
   std::vector<clustermap::PgInterval> query_past_intervals();
   void query_lost_pool(Epoch creation_epoch);
@@ -44,6 +46,7 @@ class Peering {
   bool has_booted_before(DaemonId id, Epoch epoch) const;
   std::set<DaemonId> list_removed_daemons(Epoch first_epoch, const ClusterMap& first_known_map,
                                           const ClusterMap& map) const;
+  bool has_imported_disk(DaemonId id, Epoch import_epoch) const;
   void check_interval(const clustermap::PgInterval& interval) const;
   std::vector<std::string> list_outdated_objects(DaemonId id) const;
   std::vector<DaemonId> choose_acting_set() const;
@@ -57,6 +60,9 @@ class Peering {
   std::set<DaemonId> queried_ids_;
   std::map<DaemonId, std::string> query_errors_;
   std::map<DaemonId, CopyInfo> copies_;  // Of the daemons that have answered.
+  // The objects with which the PG resumes, and a daemon that has each.
+  Manifest manifest_;
+  std::map<std::string, DaemonId> source_ids_;
 };
 
 }  // namespace object_store

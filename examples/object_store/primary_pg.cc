@@ -58,15 +58,16 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
   // The map is read after the lock and the lease, so it has the epochs of every earlier request and of the peers. No
   // request of a fenced client is therefore ordered after one of its replacement.
   check_lease();
-  const std::optional<ClusterMap> serving_map = pg_.client.get_serving_map();
-  if (!serving_map) throw std::runtime_error("the daemon must not serve");
-  const ClusterMap& map = *serving_map;
-  if (map.has_flag("pause")) throw std::runtime_error("the flag pause is set");
   const bool is_write = request.at("type") == "put";
   const std::string name = request.at("name");
-  const auto decision = map.authorize_namespace(credentials, pg_.id.pool_id, get_namespace_name(name),
-                                                is_write ? clustermap::Access::kWrite : clustermap::Access::kRead);
-  if (decision != clustermap::AccessDecision::kAllowed) return {{"denied", true}};
+  const Authorization authorization = authorize_by_newest_map(
+      {credentials.name, credentials.instance_id, credentials.public_key, credentials.address, name, is_write});
+  if (!authorization.is_allowed) {
+    if (authorization.epoch < request.at("epoch").get<Epoch>())
+      throw std::runtime_error("the daemon lacks the client's epoch, which may permit the request");
+    return {{"denied", true}};
+  }
+  const ClusterMap map = pg_.client.get_map();
 
   const Json stored = pg_.read_changes(*pg_.mapping.primary, {&name, 1}).at(name);
   Object object = stored.is_null() ? Object() : stored.get<Object>();
@@ -75,8 +76,10 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
     return stored.is_null() ? Json::object() : Json{{"value", object.value}};
   }
   const uint64_t request_number = request.at("request_number");
-  // Instance ids are unique only within one client.
-  uint64_t& last_request_number = object.request_numbers[credentials.name + '/' + credentials.instance_id];
+  // Instance ids are unique only within one client, and a later process of an instance counts from 1 again.
+  std::string session = credentials.name + '/' + credentials.instance_id;
+  if (request.contains("session_id")) session += '/' + std::to_string(request["session_id"].get<uint64_t>());
+  uint64_t& last_request_number = object.request_numbers[session];
   const bool is_applied = std::exchange(last_request_number, request_number) >= request_number;
   if (is_applied) return Json::object();
   const auto is_full = [&map](DaemonId id) { return map.find_daemon_details(id).value().is_full; };
@@ -84,6 +87,23 @@ Json PrimaryPg::handle_request(const Json& request, const clustermap::ClientCred
     return {{"full", true}};
   write_object(name, {pg_.take_ballot(), request.at("value"), object.request_numbers});
   return Json::object();
+}
+
+// Without quorum, an epoch that has reached only a peer may never arrive. That peer then decides.
+Authorization PrimaryPg::authorize_by_newest_map(const AccessRequest& request) {
+  std::unique_lock lock(mutex_);
+  const auto [peer_epoch, peer_id] = newest_peer_;
+  lock.unlock();
+  Authorization authorization = authorize_request(pg_.client, pg_.id.pool_id, request);
+  if (authorization.epoch >= peer_epoch) return authorization;
+  authorization = pg_.call_copy(peer_id, {{"type", "authorize"}, {"request", request}});
+  record_peer_epoch(peer_id, authorization.epoch);
+  return authorization;
+}
+
+void PrimaryPg::record_peer_epoch(DaemonId id, Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  newest_peer_ = std::max(newest_peer_, {epoch, id});
 }
 
 // After a failure the copies may differ, so no other request runs until they agree or the interval ends.
@@ -115,14 +135,13 @@ void PrimaryPg::release_lease() {
   }
 }
 
-// A fence that any acting daemon holds thus reaches the primary, or stops it, within one lease.
+// A fence that any acting daemon holds thus applies to every request, or stops the primary, within one lease.
 void PrimaryPg::request_lease(Duration duration) {
-  // A lease that it could not use would only delay its successor.
-  pg_.client.wait_for_epoch(peer_epoch_, kEpochTimeout);
   const std::vector<Json> epochs = pg_.call_acting_copies([&](DaemonId) {
     return Json{{"type", "lease"}, {"duration_ms", duration.count()}, {"instance_id", pg_.client.get_instance_id()}};
   });
-  pg_.client.wait_for_epoch(peer_epoch_ = std::ranges::max(epochs).get<Epoch>(), kEpochTimeout);
+  const auto newest_epoch = std::ranges::max_element(epochs);
+  record_peer_epoch(list_ids(pg_.mapping.acting).at(newest_epoch - epochs.begin()), *newest_epoch);
 }
 
 void PrimaryPg::check_lease() {

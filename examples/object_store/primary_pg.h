@@ -43,9 +43,11 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
 
   void run_interval();
   void renew_lease();
-  // Throws unless every acting daemon accepts this primary, and it holds their epochs.
+  // Throws unless every acting daemon accepts this primary.
   void request_lease(Duration duration);
   void check_lease();
+  Authorization authorize_by_newest_map(const AccessRequest& request);
+  void record_peer_epoch(DaemonId id, Epoch epoch);
   void advance_started_epoch();
   void backfill_copies();
   // Returns whether the copy lacked no more objects than the request had.
@@ -58,7 +60,6 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
   std::atomic<bool> uses_leases_;
   std::mutex lease_mutex_;  // Orders a release after the last renewal.
   std::atomic<Duration> lease_expiry_time_{};
-  std::atomic<Epoch> peer_epoch_ = 0;  // The newest that an acting daemon has answered with.
   std::atomic<Epoch> last_epoch_ = pg_.map.get_epoch();
   std::atomic<Epoch> started_epoch_ = pg_.map.get_epoch();
 
@@ -67,6 +68,8 @@ class PrimaryPg : public std::enable_shared_from_this<PrimaryPg> {
   State state_ = State::kPeering;
   std::vector<DaemonId> peered_ids_;  // The complete copies, while a PG that has peered cannot become active.
   std::vector<DaemonId> blocker_ids_;
+  std::pair<Epoch, DaemonId>
+      newest_peer_;  // The newest epoch that an acting daemon has answered with, and that daemon.
   std::map<DaemonId, std::set<std::string>> backfill_queues_;  // The objects that each target lacks.
 };
 

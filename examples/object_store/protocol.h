@@ -44,7 +44,7 @@ using Manifest = std::map<std::string, Ballot>;  // The version of each object.
 struct Object {
   Ballot version{};
   std::string value{};
-  // The last applied request of each client instance, so that a retry does not overwrite a later value.
+  // The last applied request of each client session, so that a retry does not overwrite a later value.
   std::map<std::string, uint64_t> request_numbers{};
 };
 
@@ -99,10 +99,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
 //   read      names                        Returns the first of the objects, up to kMaxBatchBytes. Null if absent.
 //   write     objects, started_epoch?      Atomic. A null object is deleted.
 //   backfill  objects                      As write, and marks the copy as partial.
+//   authorize request                      Returns the Authorization of an AccessRequest by the daemon's own map.
 //   lease     duration_ms, instance_id     Replaces the sender's lease, and returns the daemon's epoch.
-// From a client to a primary, with "epoch", "pool_id" and "name":
+// From a client to a primary, with "pool_id", "name", its newest "epoch", and the "min_epoch" that the primary must
+// hold, which is "epoch" by default:
 //   get                                    Returns {"value"}, {} or {"denied"}. After an error the client retries.
-//   put       value, request_number        Returns {}, {"denied"}, {"full"} or {"too_large"}.
+//   put       value, request_number,       Returns {}, {"denied"}, {"full"} or {"too_large"}. The numbers ascend
+//             session_id?                  within one session, which is one process.
 // Between daemons:
 //   heartbeat sender_id, instance_id       Any process of the daemon returns {"epoch", "is_sender_stopped",
 //                                          "instance_id", "witness_sequence"}.
@@ -112,6 +115,36 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyInfo, started_epoch, manifest, created_ep
 inline std::string get_namespace_name(const std::string& object_name) {
   const size_t slash_index = object_name.find('/');
   return slash_index == std::string::npos ? "" : object_name.substr(0, slash_index);
+}
+
+// A client's request, as the primary has identified its sender.
+struct AccessRequest {
+  std::string client_name;
+  std::string instance_id;
+  std::string public_key;
+  std::string address;
+  std::string object_name;
+  bool is_write = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AccessRequest, client_name, instance_id, public_key, address, object_name, is_write)
+
+struct Authorization {
+  Epoch epoch = 0;  // Of the map that has decided.
+  bool is_allowed = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Authorization, epoch, is_allowed)
+
+// Throws if this daemon must not serve.
+inline Authorization authorize_request(const clustermap::Client& client, clustermap::PoolId pool_id,
+                                       const AccessRequest& request) {
+  const std::optional<ClusterMap> map = client.get_serving_map();
+  if (!map) throw std::runtime_error("the daemon must not serve");
+  if (map->has_flag("pause")) throw std::runtime_error("the flag pause is set");
+  const auto decision =
+      map->authorize_namespace({request.client_name, request.instance_id, request.public_key, request.address}, pool_id,
+                               get_namespace_name(request.object_name),
+                               request.is_write ? clustermap::Access::kWrite : clustermap::Access::kRead);
+  return {map->get_epoch(), decision == clustermap::AccessDecision::kAllowed};
 }
 
 inline bool is_value_too_large(const Json& request) {

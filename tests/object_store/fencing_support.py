@@ -21,7 +21,7 @@ def request_barrier(store, epoch, timeout_ms):
 
 @contextlib.contextmanager
 def cut_off_from_map(daemons):
-    """The first is cut off last, because a primary that lacks the epoch of a replica would stop serving."""
+    """The first is cut off last, because a primary that lacks the epoch of a replica would ask that one."""
     with contextlib.ExitStack() as stack:
         for daemon in reversed(daemons):
             stack.enter_context(daemon.map_route.cut_off())

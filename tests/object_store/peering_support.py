@@ -2,6 +2,7 @@
 
 import itertools
 
+from harness import wait_until
 from object_store.store import POOL_NAME
 
 NAME = "object0"
@@ -26,3 +27,16 @@ def start_daemons(store, *daemon_ids):
 
 def create_epoch(store):
     return store.apply_command("blocklist.add", client="vm", instance_id=next(INSTANCE_IDS))
+
+
+def wait_for_checkpoint(store, replica_count=2):
+    """Afterwards the acting copies have the same started_epoch, until the next epoch."""
+    epoch, receiver_ids = create_epoch(store), set()
+
+    def record_checkpoint(request, response):
+        if request.get("started_epoch", 0) >= epoch and "result" in response:
+            receiver_ids.add(request["receiver_id"])
+
+    store.network.alter_response = record_checkpoint
+    wait_until(lambda: len(receiver_ids) >= replica_count, "a checkpoint on each replica")
+    store.network.reset_rules()

@@ -236,7 +236,7 @@ class Store(contextlib.ExitStack):
 
         def is_blocked():
             assert self.list_results(type="get", name=self.names[0]) == []
-            return any(reason in daemon.log_file.read_text() for daemon in self.daemons)
+            return any(daemon.log_file.exists() and reason in daemon.log_file.read_text() for daemon in self.daemons)
 
         wait_until(is_blocked, f"a PG that waits because {reason}")
 

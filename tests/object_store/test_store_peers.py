@@ -13,7 +13,7 @@ from harness import BINARY_DIRECTORY, wait_until
 from harness.agents import create_key_file
 from harness.known_issues import is_reached_within
 from object_store.store import SETTINGS, Client, Store
-from object_store.peering_support import NAME, create_epoch, move_pg, start_daemons, stop_daemons
+from object_store.peering_support import NAME, create_epoch, move_pg, start_daemons, stop_daemons, wait_for_checkpoint
 
 
 @pytest.fixture
@@ -28,19 +28,6 @@ def start_store(create_cluster):
             return store
 
         yield start
-
-
-def wait_for_checkpoint(store):
-    """Afterwards the acting copies have the same started_epoch, until the next epoch."""
-    epoch, receiver_ids = create_epoch(store), set()
-
-    def record_checkpoint(request, response):
-        if request.get("started_epoch", 0) >= epoch and "result" in response:
-            receiver_ids.add(request["receiver_id"])
-
-    store.network.alter_response = record_checkpoint
-    wait_until(lambda: len(receiver_ids) >= 2, "a checkpoint on both replicas")
-    store.network.reset_rules()
 
 
 def test_unreadable_journal_stops_the_start_and_is_kept(start_store, monkeypatch):
@@ -272,4 +259,49 @@ def test_value_above_the_limit_is_refused(start_store):
     store = start_store()
     value = store.client.write_object(NAME)
     assert store.client.process.exchange_line(f"put {NAME} {'x' * (17 << 20)}") == "too_large"
+    assert store.client.read_object(NAME) == value
+
+
+def test_stale_stray_copy_does_not_overwrite_the_writes_of_a_backfill_target(start_store):
+    store = start_store()
+    store.client.write_object(NAME)
+    stop_daemons(store, 4)
+    move_pg(store, [0, 2, 6])
+    start_daemons(store, 4)
+    values = {name: store.client.write_object(name) for name in (NAME, "second")}
+    stop_daemons(store, 6)
+    for index in range(70):
+        store.client.write_object(f"missed{index}")
+    ballots = []
+
+    def is_later_batch(request):
+        if request["type"] == "backfill" and request["ballot"] not in ballots:
+            ballots.append(request["ballot"])
+        return request["type"] == "backfill" and request["sender_id"] == 0 and request["ballot"] != ballots[0]
+
+    store.network.is_held = is_later_batch
+    start_daemons(store, 6)
+    wait_until(lambda: len(ballots) > 1, "the second batch of the backfill")
+    stop_daemons(store, 0, 2)
+    for command_type in ("daemon.mark_lost", "daemon.mark_out"):
+        store.apply_command("batch", commands=[{"type": command_type, "id": id, "force": True} for id in (0, 2)])
+    assert {name: store.client.read_object(name) for name in values} == values
+    assert store.client.read_object("missed0") is not None
+
+
+def test_second_process_of_an_instance_has_its_puts_applied(start_store):
+    store = start_store()
+    for _ in range(2):
+        client = Client(store, name="vm/reused")
+        assert client.write_object(NAME) == client.read_object(NAME)
+        client.process.expect_clean_exit()
+
+
+def test_pg_peers_when_its_marked_out_daemons_return(start_store):
+    store = start_store(object_count=12)
+    value = store.client.write_object(NAME)
+    stop_daemons(store, 0, 2, 4)
+    store.apply_command("batch", commands=[{"type": "daemon.mark_out", "id": id, "force": True} for id in (0, 2, 4)])
+    store.wait_for_blocked_pg("it needs one of the daemons [0,2,4]")
+    start_daemons(store, 0, 2, 4)
     assert store.client.read_object(NAME) == value

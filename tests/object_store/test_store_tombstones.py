@@ -8,6 +8,7 @@ from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import is_reached_within
 from harness.releases import RELEASE_DIRECTORY, requires_release
+from object_store.peering_support import wait_for_checkpoint
 from object_store.store import POOL_NAME, SETTINGS, Store
 
 NAME = "object0"
@@ -74,10 +75,7 @@ def test_pg_waits_for_a_returned_disk_after_the_loss_of_the_disk_that_it_displac
     # The daemon is up, so daemon.mark_lost names only the tombstone. It restarts before it has peered.
     store.start_daemons([daemon])
     daemon.kill()
-    if command_type == "daemon.mark_lost":
-        answer = store.cluster.resolve_command({"type": command_type, "id": 2, "force": True}).json
-        assert "returned disk" in answer["error"]["message"]
-    elif command_type:
+    if command_type:
         store.apply_command(command_type, id=2, force=True)
     store.apply_command("daemon.mark_down", id=2, force=True)
     store.apply_command("daemon.mark_out", id=4, force=True)
@@ -85,6 +83,33 @@ def test_pg_waits_for_a_returned_disk_after_the_loss_of_the_disk_that_it_displac
     is_served = is_reached_within(lambda: store.list_results(type="get", name=NAME) != [], timeout_s=8)
     store.start_daemons([daemon])
     assert store.client.read_object(NAME) == value and not is_served
+
+
+@pytest.mark.parametrize("is_declared_before_return", [False, True])
+def test_declaration_for_a_replacement_disk_spares_the_returned_one(store, is_declared_before_return):
+    ctl, daemon, directory = Clustermapctl(store.cluster), store.daemons[2], store.daemons[2].directory
+    stop_daemon(store, 0)
+    value = store.client.write_object(NAME)
+    wait_for_checkpoint(store, replica_count=1)
+    stop_daemon(store, 2)
+    stop_daemon(store, 4)
+    store.apply_command("daemon.mark_lost", id=4, force=True)
+    daemon.replace_disk()
+    store.start_daemons([daemon])
+    stop_daemon(store, 2)
+    assert "2 disks that may hold data" in ctl.run_command("daemon mark-lost 2 --force --yes", 4).stderr
+    if is_declared_before_return:
+        ctl.run_command("daemon mark-lost 2 --epoch 0 --force --yes")
+    epoch = store.apply_command("daemon.restore_disk", id=2)
+    if not is_declared_before_return:
+        ctl.run_command(f"daemon mark-lost 2 --epoch {epoch} --force --yes")
+    assert ctl.get_json("tombstone show 2")["item"]["lost"]
+    store.apply_command("daemon.mark_out", id=4, force=True)
+    store.start_daemons([store.daemons[0]])
+    store.wait_for_blocked_pg("it needs one of the daemons [2,4]")
+    daemon.directory, daemon.key_file = directory, None
+    store.start_daemons([daemon])
+    assert store.client.read_object(NAME) == value
 
 
 def test_disk_is_released_once_its_pg_has_peered_without_it(store):
