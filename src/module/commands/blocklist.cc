@@ -91,9 +91,9 @@ Status add_entry(Transaction& transaction, const Command& command) {
   if (const auto* previous = map::find_decoded<fb::BlocklistEntry>(transaction, key); previous != nullptr) {
     const int64_t later_expiry_ms = select_later_expiry(entry.expires_at_ms, previous->expires_at_ms());
     if (!command.is_forced) entry.expires_at_ms = later_expiry_ms;
-    if (entry.expires_at_ms == previous->expires_at_ms()) {
-      entry.ttl_seconds = previous->ttl_seconds();
-    } else if (entry.expires_at_ms != 0 && entry.expires_at_ms == later_expiry_ms) {
+    if (entry.expires_at_ms == 0) {
+      entry.ttl_seconds = 0;
+    } else if (entry.expires_at_ms == later_expiry_ms) {
       entry.ttl_seconds = std::max(entry.ttl_seconds, compute_remaining_ttl_seconds(transaction, *previous));
     }
     if (entry.expires_at_ms != later_expiry_ms) {
@@ -104,7 +104,11 @@ Status add_entry(Transaction& transaction, const Command& command) {
   if (!entry.address.empty()) RETURN_IF_ERROR(check_range_safety(transaction, command, entry.address));
   if (!entry.client.empty()) entry.owner = assign_fence_owner(transaction, command.caller, entry.client);
   register_instance_fence(transaction, entry.client, key);
-  return transaction.put_record(key, entry);
+  RETURN_IF_ERROR(transaction.put_record(key, entry));
+  // The TTL counts from the commit of the version, so that changes even if nothing else does.
+  if (entry.ttl_seconds != 0 && map::find_decoded<fb::BlocklistEntry>(transaction, key)->version() != entry.version)
+    transaction.send_write(key, map::encode_record(entry));
+  return {};
 }
 
 Status remove_entry(Transaction& transaction, const Command& command) {

@@ -131,6 +131,14 @@ TEST_F(AccessTest, DelayedFenceKeepsItsTtlThroughLaterConfirmationsAndAShorterRe
   add_fence(1, 60, 0);
   EXPECT_GE(find_end_ms(1), delayed_end_ms);
   EXPECT_LT(find_end_ms(1), delayed_end_ms + 1000);
+
+  // A repetition with an earlier expiry lasts its TTL from its own commit, also if no other field changes.
+  for (const int elapsed_ms : {1, 1500}) {
+    add_fence(elapsed_ms + 1000, 10, 0);
+    map.timestamp_ms += elapsed_ms;
+    const int64_t end_ms = add_fence(elapsed_ms + 1000, 8, 20'000);
+    EXPECT_GE(find_end_ms(elapsed_ms + 1000), end_ms);
+  }
 }
 
 }  // namespace
