@@ -416,7 +416,8 @@ type ClientAssign struct {
 	Name string `json:"name"`
 	// The instances that may connect and do I/O.
 	InstanceIDs []string `json:"instance_ids"`
-	// The host of those that are assigned for the first time, or if there is none, of those without a host.
+	// The host of those that are assigned for the first time, or if there is none, of the one without a host. They
+	// may connect only from there.
 	Host *string `json:"host,omitempty"`
 	// By instance id, the only key with which that instance is accepted. An instance that stays assigned keeps its
 	// key, unless this gives another or an empty string.
@@ -490,8 +491,8 @@ type ClientItem struct {
 	Version int64 `json:"version"`
 }
 
-// Delete a client. Its assignment and its attachments are deleted with it, and its blocklist entries remain.
-// Needs the role orchestrator.
+// Delete a client. Its assignment and its attachments are deleted with it, and its blocklist entries and the
+// fences of hosts and sites remain. Needs the role orchestrator.
 type ClientRevoke struct {
 	// The client name.
 	Name      string `json:"name"`
@@ -526,7 +527,8 @@ func (command ClientSetKeys) MarshalJSON() ([]byte, error) {
 	return encodeCommand("client.set_keys", fields(command))
 }
 
-// Permit every instance of a client again. Needs the role orchestrator.
+// Permit every instance of a client again. Rejected while the client writes to an exclusive namespace. Needs the
+// role orchestrator.
 type ClientUnassign struct {
 	// The client name.
 	Name      string `json:"name"`
@@ -1006,7 +1008,7 @@ type FenceCoverage struct {
 	ScopeKnown    bool  `json:"scope_known"`
 	FencedCount   int64 `json:"fenced_count"`
 	UnfencedCount int64 `json:"unfenced_count"`
-	// The first 100 that are there, and that the map still admits.
+	// The first 100 that may have run there before the fence, and that the map still admits.
 	UnfencedInstances []UnfencedInstance `json:"unfenced_instances"`
 	UnlocatedCount    int64              `json:"unlocated_count"`
 	// The first 100 that may write through an instance whose location the map lacks.
@@ -2046,8 +2048,8 @@ type Namespace struct {
 }
 
 // Give a client access to a part of a pool, or change that access. A second writer of an exclusive namespace
-// gets `failed_precondition`. A new writer must wait for the barrier. Requires the feature `namespaces`. Needs
-// the role orchestrator.
+// gets `failed_precondition`, as does one without an assignment. A new writer must wait for the barrier.
+// Requires the feature `namespaces`. Needs the role orchestrator.
 type NamespaceAttach struct {
 	// The pool name.
 	Pool string `json:"pool"`

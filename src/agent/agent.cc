@@ -58,6 +58,7 @@ class Agent final : Environment, client::SessionListener {
     const std::filesystem::path socket_path =
         options.socket_path.empty() ? client::get_agent_socket_path(config.cluster_id) : options.socket_path;
     server_.emplace(poller_, dispatcher_, socket_path, config.cluster_id, net::SigningKey(key.get_seed()));
+    client::write_agent_host(socket_path, options.host);
     if (cached_epoch && indexer_.try_index_cached_epoch(cached_epoch, state_directory_.get_cache(), get_time())) {
       dispatcher_.handle_cached_epoch(cached_epoch);
     }
@@ -254,6 +255,7 @@ class Agent final : Environment, client::SessionListener {
     if (event.has_barrier_epoch()) dispatcher_.handle_barrier(event.barrier_epoch());
     if (event.has_beacon_request()) dispatcher_.request_beacon(event.beacon_request());
     if (event.has_access_verdict()) dispatcher_.handle_verdict(event.access_verdict());
+    if (event.has_session_denial()) dispatcher_.handle_denial(event.session_denial());
     if (!event.has_agent_admission()) return;
     admission_ = event.agent_admission();
     state_directory_.store_admission(admission_);

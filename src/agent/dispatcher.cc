@@ -45,6 +45,7 @@ feed::TimePoint Dispatcher::handle_opening() {
 
 void Dispatcher::add_subscriber(SubscriberId id, Application application) {
   const feed::TimePoint now = environment_.get_time();
+  application.reader.identity.host = host_;
   const bool may_be_admitted = confirmation_time_ >= application.opening_time;
   pending_admissions_.emplace(id, PendingAdmission{std::move(application), now});
   environment_.request_confirmation();
@@ -257,6 +258,11 @@ void Dispatcher::handle_verdict(const pb::AccessVerdict& verdict) {
   if (entry == pending_admissions_.end()) return;
   entry->second.refusal = verdict.refusal();
   decide_applications();
+}
+
+// The subscriber stays in `readers_`, so the epoch of its fence starts a new generation.
+void Dispatcher::handle_denial(const pb::SessionDenial& denial) {
+  if (subscribers_.contains(denial.id())) disconnect_subscriber(denial.id(), feed::decode_session_denial(denial));
 }
 
 void Dispatcher::set_credential(const std::string& credential) {

@@ -54,6 +54,7 @@ class Dispatcher {
   void handle_confirmation(feed::TimePoint time);
   void handle_feed_start();
   void handle_verdict(const pb::AccessVerdict& verdict);
+  void handle_denial(const pb::SessionDenial& denial);
   // The subscribers get each new one, because they leave when the last has expired.
   void set_credential(const std::string& credential);
   void handle_barrier(EpochNumber epoch);

@@ -13,12 +13,12 @@ void Reporter::report_attached(SubscriberId id, const Reader& reader, int64_t co
   entry.set_id(id);
   if (identity.is_daemon()) {
     entry.set_daemon_id(identity.daemon_id);
-    entry.set_public_key(identity.public_key);
     *entry.mutable_proof() = reader.proof;
     entry.set_answers_beacon_requests(identity.answers_beacon_requests);
   } else {
     entry.set_client_name(identity.name);
   }
+  entry.set_public_key(identity.public_key);
   entry.set_instance_id(identity.instance_id);
   entry.set_features(identity.features);
   if (reader.has_own_address) entry.set_address(map::format_ip_address(identity.address.ip));

@@ -39,6 +39,28 @@ void StatusMonitor::clear_notices() {
 void StatusMonitor::scan_reports(ServiceTime now) {
   table_.remove_expired_reports(now);
   is_analysis_due_ = true;
+  check_deleted_pools();
+}
+
+void StatusMonitor::check_deleted_pools() {
+  if (is_suspended_ || std::exchange(is_checking_deleted_pools_, true)) return;
+  background_.run_task(
+      [this, records = state_.records, table = table_] {
+        return unpeered_pgs_.select_stopped_pools(table, records, map::list_deleted_pools(records));
+      },
+      [this](std::vector<fb::DeletedPoolT> pools) {
+        is_checking_deleted_pools_ = false;
+        stopped_pools_ = std::move(pools);
+      });
+}
+
+CommandBodies StatusMonitor::list_forgettable_pools() const {
+  CommandBodies bodies;
+  for (const fb::DeletedPoolT& pool : stopped_pools_) {
+    if (records_.find_record(map::make_deleted_pool_key(pool.pool_id, pool.epoch)))
+      bodies.push_back(json{{"type", "pool.forget"}, {"id", pool.pool_id}, {"epoch", pool.epoch}}.dump());
+  }
+  return bodies;
 }
 
 void StatusMonitor::advance_time(ServiceTime now) {
@@ -226,8 +248,9 @@ void StatusMonitor::answer_peering_query(const pb::ControllerQuery& query,
   ++peering_query_count_;
   const bool are_reports_pending = now_ - listening_start_.value_or(now_) < kReportArrivalTime;
   background_.run_task(
-      [this, query, versions = history_.copy_versions(), table = table_, are_reports_pending] {
-        return unpeered_pgs_.find_unpeered_pgs(table, versions, query.peering(), are_reports_pending);
+      [this, query, versions = history_.copy_versions(), table = table_, are_reports_pending,
+       deleted_pools = map::list_deleted_pools(state_.records)] {
+        return unpeered_pgs_.find_unpeered_pgs(table, versions, query.peering(), are_reports_pending, deleted_pools);
       },
       [this, query_id = query.query_id(), on_answer = std::move(on_answer)](UnpeeredPgTracker::Answer result) {
         --peering_query_count_;

@@ -60,6 +60,8 @@ class StatusMonitor {
   // See PgAnalysis. Absent until the reports can have arrived.
   std::optional<EpochNumber> get_oldest_needed_epoch() const;
   CommandBodies list_fullness_changes() const;
+  // The commands that delete the records of map/deleted_pools.h.
+  CommandBodies list_forgettable_pools() const;
   std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
   // May not call `on_answer`, because the gateway repeats a query: if too many are waiting, for the repetition of one
   // that is waiting, and as check_copies() describes.
@@ -77,6 +79,7 @@ class StatusMonitor {
   void answer_usage_query(uint64_t query_id, bool lists_pg_bytes);
   // Runs on the thread of `background_`, after the analyzer has its inputs.
   void track_unpeered_pgs(std::span<const PlacementVersion> versions);
+  void check_deleted_pools();
   void answer_peering_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
   void read_histories(std::map<PoolId, std::vector<PgSinceEpoch>> pgs);
   void send_answer(uint64_t query_id, std::optional<pb::ControllerAnswer> answer);
@@ -94,6 +97,8 @@ class StatusMonitor {
   ServiceTime now_{};
   ServiceTime snapshot_time_{};  // When `history_` last lost its versions.
   int peering_query_count_ = 0;  // In progress.
+  std::vector<fb::DeletedPoolT> stopped_pools_;
+  bool is_checking_deleted_pools_ = false;
   bool is_suspended_ = false;
   bool is_analysis_due_ = false;
   bool is_analysis_running_ = false;

@@ -36,6 +36,7 @@ void StatusTable::add_notice(const RecordReader& records, const pb::DaemonNotice
     report.pgs.clear();
     report.blocker_ids.clear();
   }
+  report.epoch = message.epoch();
   report.used_bytes = message.used_bytes();
   report.capacity_bytes = message.capacity_bytes();
   report.time = now;

@@ -26,6 +26,7 @@ struct PgReport {
 struct DaemonReport {
   EpochNumber up_from_epoch = 0;  // The boot that made it.
   uint64_t sequence = 0;
+  EpochNumber epoch = 0;  // The daemon has held it.
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
   ServiceTime time{};

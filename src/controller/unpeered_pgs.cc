@@ -5,6 +5,7 @@
 #include "map/alive_epochs.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "map/serving.h"
 
 namespace clustermap::controller {
 namespace {
@@ -55,10 +56,19 @@ class ActingSetClassifier {
     return std::ranges::any_of(set.daemons, is_confirmed) ? ActingSetState::kLeased : ActingSetState::kMayServe;
   }
 
-  ActingSetState get_worst_state(const std::vector<map::DaemonList>& sets, EpochNumber report_epoch) const {
+  ActingSetState get_worst_state(const std::vector<map::DaemonList>& sets, EpochNumber report_epoch,
+                                 EpochNumber last_epoch = UINT64_MAX) const {
     ActingSetState state = ActingSetState::kStopped;
-    for (const map::DaemonList& daemons : sets) state = std::max(state, get_state({daemons, report_epoch, UINT64_MAX}));
+    for (const map::DaemonList& daemons : sets) state = std::max(state, get_state({daemons, report_epoch, last_epoch}));
     return state;
+  }
+
+  // Of any set of the daemons `ids`, or of all daemons, that has ended by `last_epoch`.
+  ActingSetState get_unknown_set_state(const std::optional<std::set<DaemonId>>& ids, EpochNumber last_epoch) const {
+    const auto may_serve = [&](const auto& entry) {
+      return entry.second <= last_epoch && (!ids || ids->contains(entry.first));
+    };
+    return std::ranges::any_of(held_epochs_, may_serve) ? ActingSetState::kMayServe : ActingSetState::kStopped;
   }
 
   // Of the sets that were acting in `first_epoch` or later. `history` may be null.
@@ -102,13 +112,13 @@ EpochNumber get_end_epoch(const ActingSetHistory* history, EpochNumber first_epo
   return history == nullptr ? first_epoch : std::max(first_epoch, history->end_epoch);
 }
 
-void add_pg(pb::ControllerAnswer::UnpeeredPgs& pgs, const fb::Pool& pool, uint32_t pg, ActingSetState state) {
+void add_pg(pb::ControllerAnswer::UnpeeredPgs& pgs, std::string_view pool_name, uint32_t pg, ActingSetState state) {
   pgs.set_has_leased_pg(pgs.has_leased_pg() || state == ActingSetState::kLeased);
   if (state != ActingSetState::kMayServe) return;
   pgs.set_count(pgs.count() + 1);
   if (pgs.first_pgs_size() == kMaxNamedPgCount) return;
   pb::ControllerAnswer::UnpeeredPgs::Pg& named = *pgs.add_first_pgs();
-  named.set_pool(pool.name()->str());
+  named.set_pool(std::string(pool_name));
   named.set_pg(pg);
 }
 
@@ -120,11 +130,44 @@ pb::ControllerAnswer::UnpeeredPgs classify_pgs(const RecordReader& records, cons
     pb::ControllerAnswer::UnpeeredPgs& pool_pgs = (*answer.mutable_pools())[pool_id];
     for (uint32_t pg = 0; pool != nullptr && pg < pool->pg_count(); ++pg) {
       const ActingSetState state = get_worst_state({pool_id, pg});
-      add_pg(answer, *pool, pg, state);
-      add_pg(pool_pgs, *pool, pg, state);
+      add_pg(answer, map::to_view(pool->name()), pg, state);
+      add_pg(pool_pgs, map::to_view(pool->name()), pg, state);
     }
   }
   return answer;
+}
+
+// Whether the latest process of the daemon may serve, for any length of time, a map before `epoch`.
+bool may_serve_before(const StatusTable& table, const RecordReader& records, DaemonId id, EpochNumber epoch) {
+  const auto value = records.find_record(map::make_daemon_key(id));
+  const auto* daemon = value ? map::decode_record<fb::Daemon>(*value) : nullptr;
+  if (daemon == nullptr) return value.has_value();
+  const auto report = table.get_reports().find(id);
+  const bool is_reported = report != table.get_reports().end() && report->second->epoch >= epoch &&
+                           report->second->up_from_epoch == daemon->up_from_epoch();
+  return map::may_serve_stale_map(*daemon) && !is_reported &&
+         std::max<uint64_t>(daemon->up_from_epoch(), map::find_alive_through_epoch(records, id)) < epoch;
+}
+
+std::set<DaemonId> list_daemon_ids(const RecordReader& records) {
+  std::set<DaemonId> ids;
+  records.scan_records(map::kDaemonPrefix, {}, [&ids](std::string_view key, std::string_view) {
+    ids.insert(ids.end(), map::parse_key_number(key));
+    return true;
+  });
+  return ids;
+}
+
+// `pgs` are those of a deleted pool.
+std::set<DaemonId> list_acting_daemons(const RecordReader& records, const auto& pgs) {
+  std::set<DaemonId> ids;
+  for (const auto& pg : pgs) {
+    if (!pg) return list_daemon_ids(records);
+    for (const std::optional<DaemonId> id : std::views::join(pg->former_acting_sets)) {
+      if (id) ids.insert(*id);
+    }
+  }
+  return ids;
 }
 
 }  // namespace
@@ -140,6 +183,7 @@ void UnpeeredPgTracker::update_pgs(const StatusTable& table, std::span<const Pla
       if (report.epoch >= pg.first_epoch) pg = {report.epoch, report.epoch, report.epoch};
     }
   }
+  record_deletions(versions);
   const RecordSet& records = versions.back().sections;
   std::map<PoolId, std::vector<PgSinceEpoch>> unpeered_pgs;
   absl::erase_if(pgs_, [&](auto& entry) {
@@ -160,6 +204,57 @@ void UnpeeredPgTracker::update_pgs(const StatusTable& table, std::span<const Pla
   });
 }
 
+void UnpeeredPgTracker::record_deletions(std::span<const PlacementVersion> versions) {
+  for (size_t index = versions.size() - 1; index > 0 && versions[index].first_epoch > scanned_epoch_; --index) {
+    const PlacementVersion& version = versions[index];
+    for (auto key = version.changed_keys->lower_bound(map::kPoolPrefix);
+         key != version.changed_keys->end() && key->starts_with(map::kPoolPrefix); ++key) {
+      const auto* pool = map::find_decoded<fb::Pool>(versions[index - 1].sections, *key);
+      if (pool != nullptr && !version.sections.find_record(*key))
+        deleted_pools_[{pool->id(), version.first_epoch}] = collect_last_acting_sets(*pool, versions.first(index + 1));
+    }
+  }
+  scanned_epoch_ = versions.back().first_epoch;
+}
+
+// The last of `versions` is the first without `pool`.
+UnpeeredPgTracker::DeletedPool UnpeeredPgTracker::collect_last_acting_sets(
+    const fb::Pool& pool, std::span<const PlacementVersion> versions) const {
+  const bool is_new = !versions.front().sections.find_record(map::make_pool_key(pool.id()));
+  DeletedPool deleted{.pgs = std::vector<std::optional<Pg>>(pool.pg_count())};
+  std::vector<PgSinceEpoch> known_pgs;
+  for (uint32_t number = 0; number < pool.pg_count(); ++number) {
+    const auto entry = pgs_.find({pool.id(), number});
+    std::optional<Pg>& pg = deleted.pgs[number];
+    if (entry != pgs_.end() && entry->second.first_epoch >= versions.front().first_epoch &&
+        entry->second.first_epoch < versions.back().first_epoch) {
+      pg = entry->second;
+    } else if (is_new) {
+      pg = Pg{.first_epoch = versions.front().first_epoch};
+    }
+    if (pg) known_pgs.push_back({number, pg->first_epoch});
+  }
+  visit_past_placements(versions, {{pool.id(), std::move(known_pgs)}}, [&deleted](PoolId, const map::Placement& past) {
+    std::vector<map::DaemonList>& sets = deleted.pgs[past.pg]->former_acting_sets;
+    if (std::ranges::count(sets, past.get_acting()) == 0) sets.push_back(past.get_acting());
+  });
+  return deleted;
+}
+
+std::vector<fb::DeletedPoolT> UnpeeredPgTracker::select_stopped_pools(const StatusTable& table,
+                                                                      const RecordReader& records,
+                                                                      std::vector<fb::DeletedPoolT> deleted_pools) {
+  auto previous_pools = std::exchange(deleted_pools_, {});
+  std::erase_if(deleted_pools, [&](const fb::DeletedPoolT& record) {
+    const std::pair<PoolId, EpochNumber> key(record.pool_id, record.epoch);
+    DeletedPool& pool = deleted_pools_[key] = std::move(previous_pools[key]);
+    if (!pool.pending_ids) pool.pending_ids = list_acting_daemons(records, pool.pgs);
+    std::erase_if(*pool.pending_ids, [&](DaemonId id) { return !may_serve_before(table, records, id, record.epoch); });
+    return !pool.pending_ids->empty();
+  });
+  return deleted_pools;
+}
+
 void UnpeeredPgTracker::add_histories(ActingSetHistories histories) {
   for (auto& [id, history] : histories) {
     ActingSetHistory& known = histories_[id];
@@ -174,7 +269,8 @@ void UnpeeredPgTracker::add_histories(ActingSetHistories histories) {
 UnpeeredPgTracker::Answer UnpeeredPgTracker::find_unpeered_pgs(const StatusTable& table,
                                                                std::span<const PlacementVersion> versions,
                                                                const pb::ControllerQuery::Peering& query,
-                                                               bool are_reports_pending) {
+                                                               bool are_reports_pending,
+                                                               std::span<const fb::DeletedPoolT> deleted_pools) {
   update_pgs(table, versions, query.epoch());
   const RecordSet& records = versions.back().sections;
   const ActingSetClassifier classifier(records, query);
@@ -206,6 +302,17 @@ UnpeeredPgTracker::Answer UnpeeredPgTracker::find_unpeered_pgs(const StatusTable
     remaining_count -= pgs.size();
   }
   std::erase_if(result.missing_histories, [](const auto& entry) { return entry.second.empty(); });
+  for (const fb::DeletedPoolT& record : deleted_pools) {
+    if (!result.pgs.pools().contains(record.pool_id)) continue;
+    const DeletedPool& pool = deleted_pools_[{record.pool_id, record.epoch}];
+    const ActingSetState unknown_state = classifier.get_unknown_set_state(pool.pending_ids, record.epoch - 1);
+    for (uint32_t number = 0; const std::optional<Pg>& pg : pool.pgs) {
+      const ActingSetState state =
+          pg ? classifier.get_worst_state(pg->former_acting_sets, pg->report_epoch, record.epoch - 1) : unknown_state;
+      add_pg(result.pgs, record.name, number, state);
+      add_pg(result.pgs.mutable_pools()->at(record.pool_id), record.name, number++, state);
+    }
+  }
   return result;
 }
 

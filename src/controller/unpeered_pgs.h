@@ -2,6 +2,7 @@
 
 #include "controller/acting_set_reader.h"
 #include "controller/status_table.h"
+#include "map/deleted_pools.h"
 
 namespace clustermap::controller {
 
@@ -22,7 +23,11 @@ class UnpeeredPgTracker {
   // Finds the PGs in which an acting set that ended by `query.epoch` may still serve while it is cut off.
   // With `are_reports_pending`, a PG without any report may have peered, so its history does not count as missing.
   Answer find_unpeered_pgs(const StatusTable& table, std::span<const PlacementVersion> versions,
-                           const pb::ControllerQuery::Peering& query, bool are_reports_pending);
+                           const pb::ControllerQuery::Peering& query, bool are_reports_pending,
+                           std::span<const fb::DeletedPoolT> deleted_pools = {});
+  // Returns those of `deleted_pools`, which are all in `records`, that no daemon can serve any more.
+  std::vector<fb::DeletedPoolT> select_stopped_pools(const StatusTable& table, const RecordReader& records,
+                                                     std::vector<fb::DeletedPoolT> deleted_pools);
   void add_histories(ActingSetHistories histories);
 
  private:
@@ -34,9 +39,22 @@ class UnpeeredPgTracker {
     std::vector<map::DaemonList> former_acting_sets{};
   };
 
+  struct DeletedPool {
+    // With the last acting set among the former ones. Nullopt for a PG, or the whole pool, whose sets are unknown.
+    std::vector<std::optional<Pg>> pgs{std::nullopt};
+    // The daemons that may serve it, and are not known to hold the deletion. Absent before the first check.
+    std::optional<std::set<DaemonId>> pending_ids{};
+  };
+
+  // Keeps the acting sets of each pool that a new element of `versions` has deleted.
+  void record_deletions(std::span<const PlacementVersion> versions);
+  DeletedPool collect_last_acting_sets(const fb::Pool& pool, std::span<const PlacementVersion> versions) const;
+
   // By pool id and PG.
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, Pg> pgs_;
-  ActingSetHistories histories_;  // Of PGs that `pgs_` lacks.
+  ActingSetHistories histories_;                                         // Of PGs that `pgs_` lacks.
+  std::map<std::pair<PoolId, EpochNumber>, DeletedPool> deleted_pools_;  // By id and the epoch of the deletion.
+  EpochNumber scanned_epoch_ = 0;                                        // Of record_deletions().
 };
 
 }  // namespace clustermap::controller

@@ -11,6 +11,10 @@ namespace {
 
 constexpr size_t kMaxAddressCount = 16;
 
+std::string describe_refusal(const EpochState& state, const Error& cause) {
+  return fmt::format("in epoch {}, which is not delivered yet, {}", state.epoch, cause.message);
+}
+
 }  // namespace
 
 pb::AccessQuery encode_access_query(const Identity& identity, EpochNumber epoch,
@@ -22,6 +26,7 @@ pb::AccessQuery encode_access_query(const Identity& identity, EpochNumber epoch,
   if (identity.kind == Identity::Kind::kAgent) subscriber.set_agent_host(identity.name);
   if (identity.kind == Identity::Kind::kRelay) subscriber.set_relay_name(identity.name);
   subscriber.set_instance_id(identity.instance_id);
+  subscriber.set_client_host(identity.host);
   subscriber.set_public_key(identity.public_key);
   subscriber.set_features(identity.features);
   subscriber.set_sends_session_proofs(identity.sends_session_proofs);
@@ -45,11 +50,23 @@ std::string find_access_refusal(const EpochState& state, const pb::AccessQuery& 
     identity.address.ip = *address;
     Status status = authorize_identity(state.records, identity, /*sections=*/0);
     if (status && identity.kind == Identity::Kind::kRelay) status = check_relay_listed(state.records, identity.name);
-    if (!status) {
-      return fmt::format("in epoch {}, which is not delivered yet, {}", state.epoch, status.error().message);
-    }
+    if (!status) return describe_refusal(state, status.error());
   }
   return "";
+}
+
+std::optional<Error> find_session_denial(const EpochState& state, const Identity& identity) {
+  // An agent or a relay of release 0.6 or earlier reports no key of a client.
+  if (identity.public_key.empty()) return std::nullopt;
+  const Status status = authorize_identity(state.records, identity, /*sections=*/0);
+  if (status) return std::nullopt;
+  const ErrorCode code = make_access_loss_error(status.error(), /*is_current=*/true).code;
+  if (code != ErrorCode::kBlocklisted && code != ErrorCode::kRevoked) return std::nullopt;
+  return Error{code, describe_refusal(state, status.error())};
+}
+
+Error decode_session_denial(const pb::SessionDenial& denial) {
+  return {denial.is_revoked() ? ErrorCode::kRevoked : ErrorCode::kBlocklisted, denial.reason()};
 }
 
 }  // namespace clustermap::feed

@@ -32,7 +32,7 @@ Status check_assignment(const RecordReader& records, const Identity& identity) {
                  fmt::format("{} is not assigned to instance {}", describe_identity(identity), identity.instance_id)};
   }
   const std::string scope = map::find_location_fence(records, *client, identity.instance_id);
-  if (scope.empty()) return {};
+  if (scope.empty()) return identity.host.empty() ? Status() : check_instance_host(*client, identity, identity.host);
   return Error{ErrorCode::kBlocklisted, fmt::format("instance {} of {} was assigned to {} before its fence",
                                                     identity.instance_id, describe_identity(identity), scope)};
 }
@@ -83,6 +83,7 @@ void decode_identity(const pb::SubscriberHello& hello, Identity& identity) {
   if (hello.has_relay_name()) identity.kind = Kind::kRelay;
   identity.instance_id = hello.instance_id();
   identity.public_key = hello.public_key();
+  if (map::is_valid_name(hello.client_host())) identity.host = hello.client_host();
   identity.features = hello.features();
   identity.answers_beacon_requests = hello.answers_beacon_requests();
   identity.follows_permitted_sections = hello.follows_permitted_sections();
@@ -127,6 +128,15 @@ Status authorize_identity(const RecordReader& records, const Identity& identity,
                              describe_identity(identity), (sections & ~permitted) != 0 ? "only " : "", permitted)};
   }
   return {};
+}
+
+Status check_instance_host(const fb::Client& client, const Identity& identity, std::string_view host) {
+  if (!map::is_located_elsewhere(client, identity.instance_id, host)) return {};
+  return Error{
+      ErrorCode::kBlocklisted,
+      fmt::format("instance {} of {} runs on host {}, but is assigned to host {}; assign a new instance id there",
+                  identity.instance_id, describe_identity(identity), host,
+                  map::to_view(map::find_instance_location(client, identity.instance_id)->host()))};
 }
 
 Error make_access_loss_error(Error error, bool is_current) {

@@ -10,6 +10,10 @@
 #include "map/address.h"
 #include "protocol/subscriber.pb.h"
 
+namespace clustermap::fb {
+struct Client;
+}
+
 // Who may subscribe, at a relay or at an agent. Error codes are those of RelayEvent.Disconnect.
 namespace clustermap::feed {
 
@@ -22,6 +26,7 @@ struct Identity {
   std::string instance_id{};
   std::string public_key{};
   map::SocketAddress address{};
+  std::string host{};  // Of a client, if its agent or its hello tells where it runs.
   FeatureMask features = 0;
   bool answers_beacon_requests = false;
   bool follows_permitted_sections = false;
@@ -51,6 +56,8 @@ bool are_sections_permitted(const Identity& identity, SectionMask sections, Sect
 // excludes one of `sections`. A relay has a certificate instead of a key. Any identity gets `unsupported_version`
 // if it lacks a required feature.
 Status authorize_identity(const RecordReader& records, const Identity& identity, SectionMask sections);
+// Returns `blocklisted` if the instance is assigned to another host than `host`, whose fence would miss it.
+Status check_instance_host(const fb::Client& client, const Identity& identity, std::string_view host);
 // Returns the reason with which to end a session for which authorize_identity() has returned `error`.
 // `is_current` means that the owner is fresh, and was confirmed since the session began. Otherwise it may be replaying
 // an epoch that a later one has reversed, so the reason is `unavailable` and the next admission decides.

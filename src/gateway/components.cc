@@ -25,6 +25,7 @@ void handle_routed_message(Components& parts, const pb::RoutedMessage& routed) {
   } else if (message.has_controller_answer()) {
     parts.controller.handle_answer(std::move(*message.mutable_controller_answer()));
   } else if (message.has_admitted_instances()) {
+    parts.coverage.record_instances(message.admitted_instances());
     parts.instances.add_instances(std::move(*message.mutable_admitted_instances()));
   } else if (message.has_from_gateway() && routed.source().member_id() != parts.config.member_id) {
     parts.faults.handle_shared_report(message.from_gateway());

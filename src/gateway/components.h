@@ -28,6 +28,7 @@ struct Components {
   EpochWaiters epoch_waiters;
   net::BackgroundThread background;  // Must not wait for the disk, because /metrics needs it.
   InstanceRegistry instances;
+  CoverageScanner coverage{loop, replica.get_state()};
   net::BackgroundThread backup_thread{loop};
   net::BackgroundThread storage_thread{loop};  // Formats PG lists and metrics, so that no fence waits for that.
   Planner planner;

@@ -69,19 +69,29 @@ const fb::InstanceLocation* find_instance_location(const fb::Client& client, std
   return nullptr;
 }
 
-std::string find_location_fence(const RecordReader& records, const fb::Client& client, std::string_view instance_id) {
+bool is_located_elsewhere(const fb::Client& client, std::string_view instance_id, std::string_view host) {
   const fb::InstanceLocation* location = find_instance_location(client, instance_id);
-  if (location == nullptr) return {};
-  for (const auto& [kind, name] : {std::pair("host:", location->host()), std::pair("site:", location->site())}) {
-    if (name == nullptr) continue;
-    const std::string key = join_parts({kLocationFencePrefix, kind, to_view(name)});
+  return location != nullptr && to_view(location->host()) != host;
+}
+
+std::string find_location_fence(const RecordReader& records, std::string_view host, std::string_view site,
+                                uint64_t assignment_version) {
+  for (const auto& [kind, name] : {std::pair("host:", host), std::pair("site:", site)}) {
+    if (name.empty()) continue;
+    const std::string key = join_parts({kLocationFencePrefix, kind, name});
     const std::optional<std::string_view> value = records.find_record(key);
     if (!value) continue;
     const auto* fence = decode_record<fb::LocationFence>(*value);
-    if (fence == nullptr || location->version() <= fence->max_assignment_version())
+    if (fence == nullptr || assignment_version <= fence->max_assignment_version())
       return key.substr(kLocationFencePrefix.size());
   }
   return {};
+}
+
+std::string find_location_fence(const RecordReader& records, const fb::Client& client, std::string_view instance_id) {
+  const fb::InstanceLocation* location = find_instance_location(client, instance_id);
+  if (location == nullptr) return {};
+  return find_location_fence(records, to_view(location->host()), to_view(location->site()), location->version());
 }
 
 bool admits_instance(const RecordReader& records, std::string_view client_name, std::string_view instance_id) {

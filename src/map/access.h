@@ -48,7 +48,11 @@ bool is_instance_blocklisted(const RecordReader& records, std::string_view clien
 bool admits_instance(const fb::Client& client, std::string_view instance_id);
 // Returns nullptr unless client.assign has given the instance a host.
 const fb::InstanceLocation* find_instance_location(const fb::Client& client, std::string_view instance_id);
+// True if the instance has a location, which names another host than `host`.
+bool is_located_elsewhere(const fb::Client& client, std::string_view instance_id, std::string_view host);
 // Returns the scope, "host:NAME" or "site:NAME", of a fence that denies the instance, or an empty string.
+std::string find_location_fence(const RecordReader& records, std::string_view host, std::string_view site,
+                                uint64_t assignment_version);
 std::string find_location_fence(const RecordReader& records, const fb::Client& client, std::string_view instance_id);
 // False if the client does not exist, is assigned to other instances, or the instance's host or site is fenced.
 bool admits_instance(const RecordReader& records, std::string_view client_name, std::string_view instance_id);

@@ -49,4 +49,16 @@ std::string_view find_host_site(const RecordReader& records, std::string_view ho
   return find_rack_site(records, find_host_rack(records, host));
 }
 
+HostSites collect_host_sites(const RecordReader& records) {
+  HostSites sites;
+  const auto add_host = [&](const auto* record) {
+    if (record != nullptr && !sites.contains(to_view(record->host())))
+      sites.emplace(to_view(record->host()), find_rack_site(records, to_view(record->rack())));
+    return true;
+  };
+  records.scan_records(kDaemonPrefix, {}, [&](auto, auto value) { return add_host(decode_record<fb::Daemon>(value)); });
+  records.scan_records(kAgentPrefix, {}, [&](auto, auto value) { return add_host(decode_record<fb::Agent>(value)); });
+  return sites;
+}
+
 }  // namespace clustermap::map

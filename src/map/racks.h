@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -28,5 +29,9 @@ std::string_view find_host_rack(const RecordReader& records, std::string_view ho
 std::string_view find_rack_site(const RecordReader& records, std::string_view rack);
 // The site of find_host_rack(), which scans the daemons.
 std::string_view find_host_site(const RecordReader& records, std::string_view host);
+
+using HostSites = std::map<std::string_view, std::string_view>;
+// Returns find_host_site() of each host that has a daemon or an agent, after one scan.
+HostSites collect_host_sites(const RecordReader& records);
 
 }  // namespace clustermap::map

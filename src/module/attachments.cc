@@ -4,6 +4,7 @@
 
 #include "map/access.h"
 #include "map/keys.h"
+#include "map/namespaces.h"
 #include "module/errors.h"
 #include "module/map_limits.h"
 
@@ -46,6 +47,23 @@ Status check_writer_count(const RecordReader& records, const fb::NamespaceT& rec
                     writer_count, " writers; detach client ", other_writer, " first, or earlier in the same batch");
 }
 
+// `client` is not written yet.
+Status check_writer_is_assigned(const RecordReader& records, const fb::NamespaceT& record, const fb::ClientT& client,
+                                const std::optional<map::ReadScope>& read_scope) {
+  const auto writer = std::ranges::find_if(
+      record.attachments, [](const auto& attachment) { return (attachment->access & map::kWriteAccess) != 0; });
+  if (writer == record.attachments.end() || std::ranges::none_of(record.attachments, &fb::AttachmentT::is_exclusive))
+    return {};
+  std::string_view name = (*writer)->client;
+  const auto* other =
+      name == client.name ? nullptr : map::find_decoded<fb::Client>(records, map::make_client_key(name));
+  if (name == client.name ? client.is_assigned : other != nullptr && other->is_assigned()) return {};
+  if (name != client.name && read_scope && !read_scope->contains_client(records, name)) name = map::kHiddenClientName;
+  return make_error(kFailedPrecondition, "client", "namespace ", record.name,
+                    " would be exclusive, but every process of its writer could write; send client.assign for client ",
+                    name, " first, or earlier in the same batch");
+}
+
 }  // namespace
 
 Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb::NamespaceGrantT& grant,
@@ -58,6 +76,7 @@ Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb:
                    fb::AttachmentT{.client = client.name, .access = grant.access, .is_exclusive = grant.is_exclusive},
                    [](const fb::AttachmentT& attachment) { return std::string_view(attachment.client); });
   RETURN_IF_ERROR(check_writer_count(transaction, record, client.name, read_scope));
+  RETURN_IF_ERROR(check_writer_is_assigned(transaction, record, client, read_scope));
   if (record.attachments.size() > kMaxAttachmentCount) {
     return make_error(kLimitExceeded, "namespace", "namespace ", grant.name, " has the maximum of ",
                       kMaxAttachmentCount, " attachments; grant further readers the pool");
@@ -83,6 +102,19 @@ Status detach_namespaces(Transaction& transaction, fb::ClientT& client,
     fb::NamespaceT record = load_namespace(transaction, key);
     std::erase_if(record.attachments, [&](const auto& attachment) { return attachment->client == client.name; });
     RETURN_IF_ERROR(record.attachments.empty() ? transaction.delete_record(key) : transaction.put_record(key, record));
+  }
+  return {};
+}
+
+Status check_no_exclusive_write(const Transaction& transaction, const fb::ClientT& client) {
+  for (const auto& grant : client.namespaces) {
+    if ((grant->access & map::kWriteAccess) == 0) continue;
+    const HostRecords::ReadScope scope(transaction);
+    const auto* record =
+        map::find_decoded<fb::Namespace>(transaction, map::make_namespace_key(grant->pool_id, grant->name));
+    if (record != nullptr && !map::is_exclusive(*record)) continue;
+    return make_error(kFailedPrecondition, "name", "client ", client.name, " writes to the exclusive namespace ",
+                      grant->name, ", to which all its processes could then write; detach it first");
   }
   return {};
 }

@@ -18,6 +18,9 @@ Status attach_namespace(Transaction& transaction, fb::ClientT& client, const fb:
 Status detach_namespaces(Transaction& transaction, fb::ClientT& client,
                          const std::function<bool(const fb::NamespaceGrantT&)>& is_selected);
 
+// Fails if `client` writes to an exclusive namespace, whose one writer only an assignment can name.
+Status check_no_exclusive_write(const Transaction& transaction, const fb::ClientT& client);
+
 // Provides for rewriting `namespace_count` namespaces of the maximum size.
 void estimate_namespace_fuel(size_t namespace_count, FuelEstimate& estimate);
 

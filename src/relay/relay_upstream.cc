@@ -124,6 +124,8 @@ void RelayUpstream::handle_relay_event(const pb::RelayEvent& event) {
   }
   if (event.has_feed_path()) publisher_.set_feed_path(path_ = event.feed_path());
   if (event.has_access_verdict()) finish_verdict_request(event.access_verdict().id(), event.access_verdict().refusal());
+  if (event.has_session_denial())
+    publisher_.deny_session(event.session_denial().id(), feed::decode_session_denial(event.session_denial()));
   if (event.has_withheld_revocations()) publisher_.handle_withheld_revocations(event.withheld_revocations());
   if (event.has_agent_credential()) publisher_.handle_agent_credential(event.agent_credential());
 }

@@ -70,8 +70,10 @@ void ReplicaUpstream::handle_verdict(const CanaryGate::Verdict& verdict) {
   });
 }
 
-void ReplicaUpstream::report_instance(const feed::Identity& identity) {
-  if (!identity.is_daemon()) instances_.record_instance(identity.name, identity.instance_id);
+void ReplicaUpstream::report_instance(const feed::SessionRecord& session) {
+  if (session.identity.is_daemon()) return;
+  instances_.record_instance(session.identity.name, session.identity.instance_id,
+                             publisher_.get_sessions().is_misplaced(session) ? session.agent_host : "");
 }
 
 void ReplicaUpstream::handle_status() {
@@ -185,7 +187,6 @@ pb::RelayAnswer ReplicaUpstream::answer_query(const pb::RelayQuery& query) {
   }
   if (query.has_positions()) publisher_.collect_positions(*answer.mutable_positions());
   if (query.has_sessions_of_client()) publisher_.get_sessions().list_sessions(query.sessions_of_client(), answer);
-  if (query.has_sessions_from()) publisher_.get_sessions().list_sessions(query.sessions_from(), answer);
   if (query.has_required_features()) {
     answer.set_feature_gap((query.required_features() & ~kSupportedFeatures) != 0
                                ? "a member's relay lacks the feature"

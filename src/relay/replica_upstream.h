@@ -21,6 +21,7 @@ class ReplicaUpstream final : public feed::Upstream {
   }
   bool is_stale() const override;
   const EpochState* get_withheld_state() const override { return gate_.get_withheld_state(); }
+  feed::TimePoint get_withheld_confirmation_time() const override { return replica_.get_confirmation_time(); }
   bool expects_read_barrier(feed::TimePoint start_time) const override;
   EpochNumber get_lost_epoch() const override { return replica_.get_status().lost_epoch(); }
   MemberId get_member_id() const override { return replica_.get_status().member_id(); }
@@ -28,9 +29,9 @@ class ReplicaUpstream final : public feed::Upstream {
   bool try_request_verdict(const pb::AccessQuery& query, const VerdictHandler& on_done) override;
   void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
 
-  void report_attachment(const feed::SessionRecord& session) override { report_instance(session.identity); }
+  void report_attachment(const feed::SessionRecord& session) override { report_instance(session); }
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
-  void report_detachment(const feed::SessionRecord& session) override { report_instance(session.identity); }
+  void report_detachment(const feed::SessionRecord& session) override { report_instance(session); }
   void report_daemon_delays(const pb::DaemonDelays& delays) override;
   bool is_listening() const override { return !replica_.get_status().listening_member_ids().empty(); }
   void report_claims(const pb::ClaimReport& report) override {
@@ -49,7 +50,7 @@ class ReplicaUpstream final : public feed::Upstream {
   // `delta` is null for a snapshot.
   void add_epoch(const pb::EpochDelta* delta);
   void start_agent_query(const pb::RoutedMessage::Address& gateway, const pb::RelayQuery& query);
-  void report_instance(const feed::Identity& identity);
+  void report_instance(const feed::SessionRecord& session);
   void handle_status();
   void handle_verdict(const CanaryGate::Verdict& verdict);
   void send_read_barrier();

@@ -12,7 +12,7 @@ class InstanceReporter {
 
   // Call when a client's session starts, and again when it ends: a report may be lost, and a gateway forgets the
   // least recently reported instances first.
-  void record_instance(std::string_view client_name, std::string_view instance_id);
+  void record_instance(std::string_view client_name, std::string_view instance_id, std::string_view misplaced_host);
 
  private:
   void flush_batch();

@@ -83,7 +83,7 @@ class FieldRandomizer {
     if (body["type"].get<std::string>().starts_with("maintenance.") && body["scope"] == "cluster")
       body["scope"] = "rack:rack-2";
     if (body.contains("sites") && body["copies_per_site"] == 3) body.erase("sites");
-    if (body["type"] == "pool.clean_up") body["id"] = 1 + draw_index(3);
+    if (body["type"] == "pool.clean_up" || body["type"] == "pool.forget") body["id"] = 1 + draw_index(3);
     if (body.contains("confirm")) body["confirm"] = body["name"];
     if (body.contains("token_sha256")) body["token_sha256"] = make_token_hash(body["name"].get<std::string>());
     if (body["type"] == "token.rotate") body["token_sha256"] = make_token_hash(draw_name("secret", 7));
@@ -168,6 +168,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator", R"({"type": "pool.update", "name": "c", "placement_version": 2, "pinned_pg_count": 8})"_json},
       {kControllerPrincipal, R"({"type": "pool.release_pgs", "name": "c", "pinned_pg_count": 4})"_json},
       {kControllerPrincipal, R"({"type": "pool.clean_up", "id": 1})"_json},
+      {kControllerPrincipal, R"({"type": "pool.forget", "id": 1, "epoch": 1})"_json},
       {"operator", R"({"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [9, 13, 17]})"_json},
       {"operator", R"({"type": "override.remove", "pool": "volumes", "pg": 1})"_json},
       {"operator", R"({"type": "flag.set", "flag": "autobalance", "scope": "cluster"})"_json},
@@ -196,6 +197,7 @@ std::vector<SampleCommand> make_sample_commands() {
       {"orchestrator", R"({"type": "site.fence", "site": "east"})"_json},
       {"operator", R"({"type": "host.unfence", "host": "host-1"})"_json},
       {"operator", R"({"type": "site.unfence", "site": "east"})"_json},
+      {"orchestrator", R"({"type": "namespace.detach", "pool": "c", "namespace": "disk-1", "client": "vm-1"})"_json},
       {"orchestrator", R"({"type": "client.unassign", "name": "vm-1"})"_json},
       {"orchestrator", R"({"type": "snapshot.allocate", "pool": "c"})"_json},
       {"orchestrator", R"({"type": "snapshot.allocate", "pool": "c", "min_id": 9})"_json},

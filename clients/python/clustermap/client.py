@@ -292,9 +292,13 @@ class Client(Transport):
         """Has one item if any threshold has been set."""
         return cast(Page[responses.CapacityThresholds], self.read_list("/v1/capacity-thresholds"))
 
-    def get_fence_coverage(self, scope: str) -> responses.FenceCoverage:
-        """Tells whether the fence of `scope`, "host:NAME" or "site:NAME", denies every instance that ran there."""
-        return cast(responses.FenceCoverage, self.read_json("/v1/fence-coverage", {"scope": scope}, _REPORT_WAIT_S))
+    def get_fence_coverage(self, scope: str, min_epoch: int | None = None) -> responses.FenceCoverage:
+        """Tells whether the fence of `scope`, "host:NAME" or "site:NAME", denies every instance that ran there.
+
+        Pass the fence's epoch as `min_epoch`, and then wait for the barrier of the answer's epoch.
+        """
+        parameters = {"scope": scope, "min_epoch": max(min_epoch or 0, self.min_epoch or 0) or None}
+        return cast(responses.FenceCoverage, self.read_json("/v1/fence-coverage", parameters, _REPORT_WAIT_S))
 
     def has_seen_instance(self, client: str, instance_id: str) -> bool:
         """True if the answering member has heard of a session, current or past, of this instance."""

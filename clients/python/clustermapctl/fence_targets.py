@@ -26,20 +26,20 @@ def list_unknown_targets(invocation: Invocation, commands: list[Any]) -> list[st
     return [_describe_target(invocation.client, *target) for target in sorted(targets)]
 
 
-def check_coverage(invocation: Invocation, commands: list[Any]) -> dict[str, Any]:
-    """Returns the field `coverage` for the hosts and sites that `commands` fence. Reports each that is not covered."""
+def check_coverage(invocation: Invocation, commands: list[Any], epoch: int) -> dict[str, Any]:
+    """Returns the coverage of each host and site that `commands` fence in `epoch`. Reports each that is not covered."""
     kinds = {"host.fence": "host", "site.fence": "site"}
     scopes = [f"{kind}:{command[kind]}" for command in commands if (kind := kinds.get(command["type"]))]
     coverage: dict[str, Any] = {}
     for scope in dict.fromkeys(scopes):
         try:
-            coverage[scope] = invocation.client.get_fence_coverage(scope)
+            coverage[scope] = invocation.client.get_fence_coverage(scope, min_epoch=epoch)
         except RequestError as error:
             coverage[scope] = {"covered": False, "error": error.response["error"]}
         if not coverage[scope]["covered"]:
             output.print_diagnostic(f"the fence of {scope} is committed, but {_describe_gaps(coverage[scope])}")
             invocation.exit_code = EXIT_UNKNOWN_TARGET
-    return {"coverage": coverage} if coverage else {}
+    return coverage
 
 
 def _format_sample(names: list[str], count: int) -> str:
@@ -53,12 +53,12 @@ def _describe_gaps(coverage: Any) -> str:
     if instances := coverage["unfenced_instances"]:
         names = ["{instance_id!r} of client {client!r} on {host}".format_map(instance) for instance in instances]
         sample = _format_sample(names, coverage["unfenced_count"])
-        gaps.append(f"it misses instances that are not assigned there: {sample}")
+        gaps.append(f"it misses instances that were not assigned there before it: {sample}")
     if coverage["unlocated_count"]:
         clients = _format_sample(coverage["unlocated_clients"], coverage["unlocated_count"])
         gaps.append(f"these clients may write from there, because the map lacks their host or its site: {clients}")
-    remedy = "; locate or fence each with `clustermapctl client assign`" if coverage["scope_known"] else ""
-    return "; and ".join(gaps) + remedy
+    remedy = "; locate or fence each with `clustermapctl client assign`, and repeat the fence with a new request id"
+    return "; and ".join(gaps) + (remedy if coverage["scope_known"] else "")
 
 
 def _select_unseen_targets(client: Client, targets: set[tuple[str, str]]) -> set[tuple[str, str]]:

@@ -263,6 +263,7 @@ def plan_undo(client: Client, log_index: int) -> UndoPlan:
     plan += [command for order, inversion in inversions if order for command in inversion]
     if not plan:
         raise UsageError(f"command {log_index} changed no record that a command can restore")
-    # A writer is attached after the detachment of the other. The other commands use the current names of the pools.
-    plan.sort(key=lambda command: ("new_name" in command, command["type"] == "namespace.attach"))
+    # A writer is attached after the detachment of the other, and unassigned after its own. The other commands use the
+    # current names of the pools.
+    plan.sort(key=lambda command: ("new_name" in command, command["type"] in ("namespace.attach", "client.unassign")))
     return UndoPlan(plan, changes)

@@ -116,6 +116,10 @@ def wait_for_enforcement(invocation: Invocation, command: Any, result: Any) -> A
         )
         result = result | {"unknown_targets": unknown_targets}
         invocation.exit_code = EXIT_UNKNOWN_TARGET
+    coverage = check_coverage(invocation, list(flatten_commands([command])), epoch)
+    result = result | ({"coverage": coverage} if coverage else {})
+    # The coverage may depend on a later assignment or revocation, which the daemons must hold too.
+    epoch = max([epoch, *(entry.get("epoch", 0) for entry in coverage.values())])
     try:
         scope = _find_barrier_scope(command)
         barrier = invocation.client.wait_for_barrier(epoch, invocation.options.wait_timeout, **scope)
@@ -123,7 +127,7 @@ def wait_for_enforcement(invocation: Invocation, command: Any, result: Any) -> A
         # Any other exit code would state that the command had no effect.
         response = result | {"barrier": error.response, "error": error.response["error"]}
         raise BarrierTimeoutError(response) from error
-    return result | {"barrier": barrier} | check_coverage(invocation, list(flatten_commands([command])))
+    return result | {"barrier": barrier}
 
 
 def run_command(invocation: Invocation) -> Any:

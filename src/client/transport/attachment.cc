@@ -1,6 +1,7 @@
 #include "client/transport/attachment.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <random>
@@ -9,6 +10,9 @@
 #include "base/features.h"
 #include "client/index/code_hash.h"
 #include "feed/notice_age.h"
+#include "map/keys.h"
+#include "os/files.h"
+#include "os/resource_error.h"
 #include "protocol/agent_handshake.h"
 
 namespace clustermap::client {
@@ -42,6 +46,23 @@ Error decode_refusal(const pb::AttachmentEvent& event) {
 std::filesystem::path get_agent_socket_path(std::string_view cluster_id) {
   const char* path = secure_getenv("CLUSTERMAP_AGENT_SOCKET");
   return path != nullptr && *path != '\0' ? path : fmt::format("/run/clustermap/{}.sock", cluster_id);
+}
+
+void write_agent_host(const std::filesystem::path& socket_path, std::string_view host) {
+  // Subscribers run as other users, whatever the agent's umask.
+  const auto write_host = [host](const os::File& file) {
+    file.check_result(fchmod(file.get_descriptor(), 0644), "chmod");
+    file.write_all(host);
+  };
+  if (read_agent_host(socket_path) != host) os::replace_file(socket_path.string() + ".host", write_host);
+}
+
+std::string read_agent_host(const std::filesystem::path& socket_path) try {
+  std::string host = socket_path.empty() ? "" : os::read_file(socket_path.string() + ".host");
+  return map::is_valid_name(host) ? host : "";
+} catch (const std::system_error& error) {
+  if (os::is_resource_error(error)) throw;
+  return "";
 }
 
 Attachment::Attachment(net::Poller& poller, const ClientConfig& config, AttachmentOptions options,

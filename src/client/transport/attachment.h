@@ -18,6 +18,10 @@ namespace clustermap::client {
 
 // CLUSTERMAP_AGENT_SOCKET if it is set, and otherwise /run/clustermap/CLUSTER_ID.sock.
 std::filesystem::path get_agent_socket_path(std::string_view cluster_id);
+// The name of the agent's host is in a file beside its socket that outlasts the agent, so that a client which connects
+// directly can tell the relay where it runs. The first throws std::system_error, and the second may return "".
+void write_agent_host(const std::filesystem::path& socket_path, std::string_view host);
+std::string read_agent_host(const std::filesystem::path& socket_path);
 
 struct AttachmentOptions {
   std::filesystem::path socket_path{};

@@ -1,5 +1,6 @@
 #include "client/transport/direct_connection.h"
 
+#include "client/transport/attachment.h"
 #include "feed/admission.h"
 
 namespace clustermap::client {
@@ -21,7 +22,8 @@ DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const Clie
                 .private_key = options.private_key,
                 .cached_epoch = load_first_epoch(sections),
                 .source_address = options.source_address,
-                .follows_permitted_sections = requests_all_sections_},
+                .follows_permitted_sections = requests_all_sections_,
+                .client_host = options.daemon_id ? "" : read_agent_host(options.agent_socket.value_or(""))},
                *this),
       reads_(
           poller, group_.get_descriptor(), [this] { return group_.process_events({}) > 0; },

@@ -40,6 +40,7 @@ pb::SubscriberHello make_hello(const SessionGroup::State& group, const SessionOp
     hello.set_relay_name(options.relay_name);
   } else {
     hello.set_client_name(options.client_name);
+    hello.set_client_host(options.client_host);
   }
   return hello;
 }

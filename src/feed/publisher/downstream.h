@@ -25,7 +25,8 @@ using QueueHook = boost::intrusive::list_member_hook<boost::intrusive::link_mode
 
 // A daemon or a client that a publisher feeds, directly or through agents and relays.
 struct SessionRecord {
-  uint64_t id = 0;  // Unique within the publisher.
+  uint64_t id = 0;         // Unique within the publisher.
+  uint64_t sender_id = 0;  // Its key in Downstream::sessions.
   Identity identity{};
   std::string agent_host{};  // Empty unless it is attached to an agent.
   std::string relay_name{};  // Of the standalone relay that feeds it or its agent. Empty for a member's.

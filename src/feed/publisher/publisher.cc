@@ -312,6 +312,7 @@ void Publisher::update_tier(Downstream& downstream) {
 Status Publisher::authorize_downstream(const Downstream& downstream) const {
   const Identity& identity = downstream.identity;
   Status status = authorize_identity(context_.get_records(), identity, downstream.sections);
+  if (status) status = host_addresses_.check_source_address(context_.get_records(), identity);
   if (status) status = check_downstream_rack(context_.get_records(), context_.settings.relay_name, identity);
   if (!status || identity.kind != Kind::kRelay) return status;
   if (history_.get_newest_epoch() == 0) return Error{ErrorCode::kUnavailable, "the relay has no epoch yet"};
@@ -406,6 +407,7 @@ void Publisher::run_periodic_checks(TimePoint now) {
   enforce_access(index_.find_by_key_prefix(map::kRelayPrefix));
   sessions_.verify_deferred_proofs();
   enforce_access(sessions_.list_foreign_downstreams());
+  deny_withheld_sessions(now);
   update_own_issuer_key();
   credentials_.renew_credentials(now);
 }
@@ -428,6 +430,7 @@ void Publisher::handle_gap(const pb::EpochDelta* merged_delta) {
 
 void Publisher::restart_history(bool loads_history) {
   update_restoring_state();
+  host_addresses_.clear();
   const std::vector<Downstream*> downstreams = index_.find_by_key_prefix("");
   // The new state may be of another branch, for which nothing that a downstream holds is verified.
   for (Downstream* downstream : downstreams) {
@@ -459,6 +462,7 @@ void Publisher::handle_delta(const pb::EpochDelta& delta) {
   frames_.record_epoch();
   distributor_.get_monitor().record_epoch(state.epoch, context_.host.get_time());
   distributor_.start_round();
+  for (const pb::Write& write : delta.writes()) host_addresses_.record_write(state.records, write.key());
   for (const pb::Write& write : delta.writes()) {
     if (write.key().starts_with(kRevocationPrefix)) update_refusal();
     if (write.key() == kRestoringKey) update_restoring_state();

@@ -6,6 +6,7 @@
 #include "feed/publisher/credential_service.h"
 #include "feed/publisher/delivery_reporter.h"
 #include "feed/publisher/history_loader.h"
+#include "feed/publisher/host_addresses.h"
 #include "feed/publisher/past_epoch_service.h"
 #include "feed/publisher/position_collector.h"
 #include "feed/publisher/session_table.h"
@@ -52,6 +53,8 @@ class Publisher {
   void handle_delta(const pb::EpochDelta& delta);
   // `revocations` are of an epoch that may be later than Upstream::get_state(). They apply at once, here and below.
   void handle_withheld_revocations(const pb::Revocations& revocations);
+  // Ends the session with this SessionRecord::id, or has the node below do so.
+  void deny_session(uint64_t session_id, const Error& reason);
   // The confirmation time or the staleness may have changed.
   void handle_upstream_status() { distributor_.update_freshness(); }
   // While the upstream refuses this publisher as revoked, it serves no one.
@@ -91,6 +94,12 @@ class Publisher {
     TimePoint hello_time;
   };
 
+  // The sessions up to `last_id` existed at `time`.
+  struct SessionCheck {
+    TimePoint time{};
+    uint64_t last_id = 0;
+  };
+
   Status dispatch_request(Downstream& downstream, const pb::SubscriberRequest& request);
   Status send_namespaces(Downstream& downstream);
   Status handle_hello(Downstream& downstream, const pb::SubscriberRequest& request);
@@ -98,6 +107,7 @@ class Publisher {
   // Returns true if the upstream's verdict will finish the admission.
   bool try_request_verdict(Downstream& downstream);
   Status handle_access_query(Downstream& downstream, const pb::AccessQuery& query);
+  void deny_withheld_sessions(TimePoint now);
   Status admit_downstream(Downstream& downstream);
   Status start_feed(Downstream& downstream, const pb::StartFeed& request);
   void set_mirror(Downstream& downstream, const pb::Mirror& request);
@@ -144,7 +154,9 @@ class Publisher {
   PastEpochService past_epochs_;
   DownstreamIndex index_;
   RackIndex racks_{context_};
+  mutable HostAddresses host_addresses_;
   SessionTable sessions_;
+  SessionCheck session_check_;
   CredentialService credentials_{context_, index_, distributor_};
   DeliveryReporter delivery_reporter_{context_, index_, distributor_};
   ClaimCollector claims_{context_, history_};

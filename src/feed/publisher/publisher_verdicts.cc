@@ -55,6 +55,37 @@ Status Publisher::handle_access_query(Downstream& downstream, const pb::AccessQu
   return {};
 }
 
+// Only a state that was confirmed after a session's report has the grant by which another node may have admitted it.
+void Publisher::deny_withheld_sessions(TimePoint now) {
+  const EpochState* state = context_.upstream.get_withheld_state();
+  const bool is_held = state != nullptr && context_.upstream.is_stale();
+  if (is_held && context_.upstream.get_withheld_confirmation_time() < session_check_.time) return;
+  const SessionCheck check = std::exchange(session_check_, {now, sessions_.get_last_id()});
+  if (!is_held) return;
+  std::vector<std::pair<uint64_t, Error>> denials;
+  sessions_.visit_sessions([&](const SessionRecord& session) {
+    if (session.id > check.last_id) return;
+    if (auto reason = find_session_denial(*state, session.identity))
+      denials.emplace_back(session.id, *std::move(reason));
+  });
+  for (const auto& [id, reason] : denials) deny_session(id, reason);
+}
+
+void Publisher::deny_session(uint64_t session_id, const Error& reason) {
+  const SessionRecord* session = sessions_.find_session(session_id);
+  if (session == nullptr) return;
+  Downstream& downstream = *session->downstream;
+  if (!downstream.identity.is_forwarder()) return disconnect_downstream(downstream, reason);
+  // The member repeats a denial for as long as it has the session.
+  if (downstream.is_blocked) return;
+  pb::RelayEvent event;
+  pb::SessionDenial& denial = *event.mutable_session_denial();
+  denial.set_id(session->sender_id);
+  denial.set_is_revoked(reason.code == ErrorCode::kRevoked);
+  denial.set_reason(reason.message);
+  distributor_.send_frame(downstream, encode_event(event));
+}
+
 void Publisher::handle_withheld_revocations(const pb::Revocations& revocations) {
   if (!withheld_revocations_.add_revocations(revocations, context_.upstream.get_state())) return;
   update_refusal();

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <unordered_set>
-
 #include "feed/rack_authority.h"
 #include "feed/session_proof.h"
 #include "map/access.h"
@@ -187,15 +185,13 @@ Status SessionTable::check_proof(const Identity& agent, const pb::SessionProof& 
 
 void SessionTable::add_session(Downstream& downstream, uint64_t sender_id, SessionRecord session) {
   session.id = ++last_id_;
+  session.sender_id = sender_id;
   session.downstream = &downstream;
   if (downstream.identity.kind == Kind::kRelay) ++relay_session_counts_[downstream.identity.name];
-  if (session.identity.is_daemon()) {
-    ++downstream.daemon_session_count;
-  } else {
-    session.identity.public_key = std::string();
-  }
+  if (session.identity.is_daemon()) ++downstream.daemon_session_count;
   SessionRecord& added = downstream.sessions[sender_id] = std::move(session);
   index_.insert(&added);
+  sessions_by_id_.emplace(added.id, &added);
   if (!added.lacks_proof()) context_.upstream.report_attachment(added);
 }
 
@@ -210,6 +206,7 @@ void SessionTable::remove_session(Downstream& downstream, uint64_t sender_id) {
   if (downstream.identity.kind == Kind::kRelay) --relay_session_counts_[downstream.identity.name];
   if (!entry->second.lacks_proof()) context_.upstream.report_detachment(entry->second);
   index_.erase(&entry->second);
+  sessions_by_id_.erase(entry->second.id);
   downstream.sessions.erase(entry);
 }
 
@@ -345,21 +342,17 @@ void SessionTable::list_sessions(const std::string& client_name, pb::RelayAnswer
   }
 }
 
-void SessionTable::list_sessions(const pb::RelayQuery::SessionOrigins& origins, pb::RelayAnswer& answer) const {
-  const std::unordered_set<std::string_view> hosts(origins.hosts().begin(), origins.hosts().end());
-  const std::unordered_set<std::string_view> addresses(origins.addresses().begin(), origins.addresses().end());
-  const RecordReader& records = context_.get_records();
-  for (const SessionRecord* session : index_) {
-    const Identity& identity = session->identity;
-    if (identity.is_daemon()) continue;
-    const bool is_selected = session->agent_host.empty()
-                                 ? !addresses.empty() && addresses.contains(map::format_ip_address(identity.address.ip))
-                                 : hosts.contains(session->agent_host);
-    // The fenced sessions of a silent host stay in this table, and would fill the answer.
-    if (!is_selected || !is_authorized(*session) || !map::admits_instance(records, identity.name, identity.instance_id))
-      continue;
-    if (!try_list_session(*session, answer)) return;
-  }
+bool SessionTable::is_misplaced(const SessionRecord& session) const {
+  const Identity& identity = session.identity;
+  if (identity.is_daemon() || session.agent_host.empty()) return false;
+  const auto* client = map::find_decoded<fb::Client>(context_.get_records(), map::make_client_key(identity.name));
+  return client != nullptr && map::is_located_elsewhere(*client, identity.instance_id, session.agent_host) &&
+         is_authorized(session);
+}
+
+const SessionRecord* SessionTable::find_session(uint64_t id) const {
+  const auto entry = sessions_by_id_.find(id);
+  return entry == sessions_by_id_.end() ? nullptr : entry->second;
 }
 
 }  // namespace clustermap::feed

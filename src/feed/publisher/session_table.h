@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <set>
+#include <unordered_map>
 
 #include "feed/notice_limiter.h"
 #include "feed/publisher/rack_index.h"
@@ -41,8 +42,11 @@ class SessionTable {
   std::string describe_feature_gap(FeatureMask features) const;
   // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
   void list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const;
-  // Omits the instances that an assignment, or a fence of a host or a site, denies.
-  void list_sessions(const pb::RelayQuery::SessionOrigins& origins, pb::RelayAnswer& answer) const;
+  // Whether a client is attached to the agent of another host than that of its assignment.
+  bool is_misplaced(const SessionRecord& session) const;
+  // Returns null if the session has ended.
+  const SessionRecord* find_session(uint64_t id) const;
+  uint64_t get_last_id() const { return last_id_; }
   // Call it at least once per second.
   void record_activity(TimePoint now) { stall_detector_.record_activity(now); }
 
@@ -66,6 +70,7 @@ class SessionTable {
   PublisherContext& context_;
   const RackIndex& racks_;
   Index index_;
+  std::unordered_map<uint64_t, const SessionRecord*> sessions_by_id_;
   std::map<std::string, size_t> relay_session_counts_;  // By name, over all connections of a relay.
   NoticeLimiter notice_limiter_;
   StallDetector stall_detector_;

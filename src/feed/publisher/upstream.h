@@ -25,6 +25,8 @@ class Upstream {
   virtual bool is_stale() const = 0;
   // The newest epoch after get_state() that this node has but may not publish yet, or nullptr.
   virtual const EpochState* get_withheld_state() const { return nullptr; }
+  // As get_confirmation_time(), for get_withheld_state().
+  virtual TimePoint get_withheld_confirmation_time() const { return kNeverConfirmed; }
   // Whether a read barrier that started at `start_time` can still add to get_state() or get_withheld_state().
   virtual bool expects_read_barrier(TimePoint /*start_time*/) const { return !is_stale(); }
   // A member waits for the claims of subscribers before it votes.

@@ -2,6 +2,7 @@
 
 #include "map/access.h"
 #include "map/keys.h"
+#include "map/racks.h"
 #include "map/record_codec.h"
 #include "protocol/past_epoch.h"
 
@@ -10,20 +11,41 @@ namespace {
 
 constexpr uint64_t kMaxPageEpochCount = 250;
 constexpr uint64_t kMaxReadEpochCount = 100'000;
-// Stands for the grants of a record that does not decode.
-constexpr PoolId kAnyPool = UINT32_MAX;
-
-std::vector<PoolId> list_granted_pools(std::optional<std::string_view> value) {
-  if (!value) return {};
-  const auto* client = map::decode_record<fb::Client>(*value);
-  if (client == nullptr) return {kAnyPool};
-  return map::list_client_pools(*client);
-}
 
 // No pool has the id 0.
-std::pair<std::string, PoolId> make_departure_key(std::string_view scope, std::string_view client_key) {
-  return {map::join_parts({scope, "/", client_key}), 0};
+std::pair<std::string, PoolId> make_departure_key(std::string_view client_key, std::string_view scope) {
+  return {map::join_parts({"left/", client_key, "/", scope}), 0};
 }
+
+// `table` has a subject and a pool as its key.
+void visit_prefix(const auto& table, std::string_view prefix, const auto& visitor) {
+  for (auto entry = table.lower_bound({std::string(prefix), 0});
+       entry != table.end() && entry->first.first.starts_with(prefix); ++entry)
+    visitor(entry->first.first, entry->first.second, entry->second);
+}
+
+// Tells whether an instance of a scope may have run in one of `scopes`.
+class ScopeMatcher {
+ public:
+  ScopeMatcher(const RecordReader& records, std::span<const std::string> scopes)
+      : scopes_(scopes.begin(), scopes.end()) {
+    if (std::ranges::any_of(scopes, [](const std::string& scope) { return scope.starts_with("site:"); }))
+      host_sites_ = map::collect_host_sites(records);
+  }
+
+  bool matches_scope(std::string_view scope) const {
+    if (scope == LocationGrants::kAnyHost || scopes_.contains(scope)) return true;
+    if (!host_sites_ || !scope.starts_with("host:")) return false;
+    // A host may have joined the site since the assignment, and one without a site may be in any.
+    const auto entry = host_sites_->find(scope.substr(scope.find(':') + 1));
+    return entry == host_sites_->end() || entry->second.empty() ||
+           scopes_.contains(map::join_parts({"site:", entry->second}));
+  }
+
+ private:
+  std::set<std::string, std::less<>> scopes_;
+  std::optional<map::HostSites> host_sites_;
+};
 
 }  // namespace
 
@@ -68,7 +90,7 @@ void GrantHistory::record_write(const pb::Write& write, Value previous_value, Ep
   const std::set<std::string> scopes = LocationGrants::list_scopes(get_written_value(write));
   for (const std::string& scope : previous_scopes) {
     if (scopes.contains(scope)) continue;
-    raise_last_epoch(make_departure_key(scope, write.key()));
+    raise_last_epoch(make_departure_key(write.key(), scope));
     for (const PoolId id : previous_ids) raise_last_epoch({scope, id});
   }
 }
@@ -82,13 +104,13 @@ bool GrantHistory::add_past_pools(const std::string& subject, EpochNumber first_
   return entry != begin;
 }
 
-bool GrantHistory::has_been_in_scope(const std::string& client_key, std::span<const std::string> scopes,
-                                     EpochNumber first_epoch) const {
-  const std::set<std::string> current_scopes = LocationGrants::list_scopes(records_.find_record(client_key));
-  return std::ranges::any_of(scopes, [&](const std::string& scope) {
-    const auto departure = last_epochs_.find(make_departure_key(scope, client_key));
-    return current_scopes.contains(scope) || (departure != last_epochs_.end() && departure->second >= first_epoch);
+std::set<std::string> GrantHistory::list_scopes_since(const std::string& client_key, EpochNumber first_epoch) const {
+  std::set<std::string> scopes = LocationGrants::list_scopes(records_.find_record(client_key));
+  const std::string prefix = make_departure_key(client_key, "").first;
+  visit_prefix(last_epochs_, prefix, [&](const std::string& key, PoolId, EpochNumber last_epoch) {
+    if (last_epoch >= first_epoch) scopes.insert(key.substr(prefix.size()));
   });
+  return scopes;
 }
 
 void GrantHistory::discard_oldest_grants() {
@@ -119,19 +141,22 @@ std::optional<std::set<PoolId>> GrantHistory::find_granted_pools(std::span<const
 std::optional<std::set<PoolId>> GrantHistory::find_location_pools(std::span<const std::string> scopes,
                                                                   EpochNumber first_epoch) {
   if (first_epoch < first_known_epoch_) return std::nullopt;
+  const ScopeMatcher matcher(records_, scopes);
+  std::set<std::string> unknown_scopes(scopes.begin(), scopes.end());
   std::set<PoolId> ids;
-  for (const std::string& scope : scopes) {
-    const std::set<PoolId> current_ids = location_grants_.list_pools(records_, scope);
-    ids.insert(current_ids.begin(), current_ids.end());
-    if (!add_past_pools(scope, first_epoch, ids) && current_ids.empty()) return std::nullopt;
-  }
+  const auto add_pool = [&](const std::string& scope, PoolId id, EpochNumber last_epoch) {
+    unknown_scopes.erase(scope);
+    if (last_epoch >= first_epoch && !ids.contains(id) && matcher.matches_scope(scope)) ids.insert(id);
+  };
+  for (const auto& [key, count] : location_grants_.get_client_counts(records_))
+    add_pool(key.first, key.second, first_epoch);
+  for (const char* prefix : {"host:", "site:"}) visit_prefix(last_epochs_, prefix, add_pool);
+  if (!unknown_scopes.empty()) return std::nullopt;
   // A daemon may also hold a grant that was withdrawn before the client got its location.
-  for (auto entry = last_epochs_.lower_bound({std::string(map::kClientPrefix), 0});
-       entry != last_epochs_.end() && entry->first.first.starts_with(map::kClientPrefix); ++entry) {
-    const auto& [client_key, id] = entry->first;
-    if (entry->second >= first_epoch && !ids.contains(id) && has_been_in_scope(client_key, scopes, first_epoch))
-      ids.insert(id);
-  }
+  visit_prefix(last_epochs_, map::kClientPrefix, [&](const std::string& client_key, PoolId id, EpochNumber last_epoch) {
+    if (last_epoch < first_epoch || ids.contains(id)) return;
+    for (const std::string& scope : list_scopes_since(client_key, first_epoch)) add_pool(scope, id, last_epoch);
+  });
   return ids.contains(kAnyPool) ? std::nullopt : std::optional(std::move(ids));
 }
 

@@ -29,8 +29,8 @@ class GrantHistory {
   // unknown, as for a name that may be mistyped.
   std::optional<std::set<PoolId>> find_granted_pools(std::span<const std::string> client_names,
                                                      EpochNumber first_epoch) const;
-  // As find_granted_pools(), for the clients that have had an instance in one of `scopes`, "host:NAME" or "site:NAME",
-  // in `first_epoch` or later.
+  // As find_granted_pools(), for the clients that may have had an instance in one of `scopes`, "host:NAME" or
+  // "site:NAME", in `first_epoch` or later. A writer without a location may have been in any.
   std::optional<std::set<PoolId>> find_location_pools(std::span<const std::string> scopes, EpochNumber first_epoch);
   // Starts to read the epochs back to `first_epoch`, unless they are known, trimmed or too many.
   void extend_to_epoch(EpochNumber first_epoch);
@@ -42,8 +42,7 @@ class GrantHistory {
   void record_write(const pb::Write& write, Value previous_value, EpochNumber epoch);
   // Adds the pools that `last_epochs_` has for `subject` in `first_epoch` or later. Returns false if it has no entry.
   bool add_past_pools(const std::string& subject, EpochNumber first_epoch, std::set<PoolId>& ids) const;
-  bool has_been_in_scope(const std::string& client_key, std::span<const std::string> scopes,
-                         EpochNumber first_epoch) const;
+  std::set<std::string> list_scopes_since(const std::string& client_key, EpochNumber first_epoch) const;
   void discard_oldest_grants();
   void read_next_page(const std::shared_ptr<Scan>& scan);
   void request_page(const std::shared_ptr<Scan>& scan, bool rewinds, std::function<void(pb::HistoryPage)> on_page);

@@ -6,15 +6,27 @@
 
 namespace clustermap::gateway {
 
+std::vector<PoolId> list_granted_pools(std::optional<std::string_view> value) {
+  if (!value) return {};
+  const auto* client = map::decode_record<fb::Client>(*value);
+  if (client == nullptr) return {kAnyPool};
+  return map::list_client_pools(*client);
+}
+
 std::set<std::string> LocationGrants::list_scopes(Value value) {
+  if (!value) return {};
+  const auto* client = map::decode_record<fb::Client>(*value);
+  if (client == nullptr) return {std::string(kAnyHost)};
   std::set<std::string> scopes;
-  const auto* client = value ? map::decode_record<fb::Client>(*value) : nullptr;
-  if (client == nullptr || !client->is_assigned() || client->locations() == nullptr) return scopes;
-  for (const fb::InstanceLocation* location : *client->locations()) {
-    if (!map::admits_instance(*client, map::to_view(location->instance_id()))) continue;
+  bool is_located = client->is_assigned();
+  for (size_t index = 0; index < flatbuffers::VectorLength(client->instance_ids()); ++index) {
+    const auto* location = map::find_instance_location(*client, map::to_view(client->instance_ids()->Get(index)));
+    is_located &= location != nullptr;
+    if (location == nullptr) continue;
     scopes.insert("host:" + location->host()->str());
     if (location->site() != nullptr) scopes.insert("site:" + location->site()->str());
   }
+  if (!is_located && map::has_write_access(*client)) scopes.emplace(kAnyHost);
   return scopes;
 }
 
@@ -26,9 +38,8 @@ void LocationGrants::record_write(Value previous_value, Value value) {
 
 void LocationGrants::count_grants(Value value, int change) {
   const std::set<std::string> scopes = list_scopes(value);
-  const auto* client = scopes.empty() ? nullptr : map::decode_record<fb::Client>(*value);
-  if (client == nullptr) return;
-  for (const PoolId pool_id : map::list_client_pools(*client)) {
+  if (scopes.empty()) return;
+  for (const PoolId pool_id : list_granted_pools(value)) {
     for (const std::string& scope : scopes) {
       const auto entry = client_counts_->try_emplace({scope, pool_id}).first;
       entry->second += change;
@@ -37,7 +48,7 @@ void LocationGrants::count_grants(Value value, int change) {
   }
 }
 
-std::set<PoolId> LocationGrants::list_pools(const RecordSet& records, const std::string& scope) {
+const LocationGrants::ClientCounts& LocationGrants::get_client_counts(const RecordSet& records) {
   if (!client_counts_) {
     client_counts_.emplace();
     records.scan_records(map::kClientPrefix, {}, [this](std::string_view, std::string_view value) {
@@ -45,12 +56,7 @@ std::set<PoolId> LocationGrants::list_pools(const RecordSet& records, const std:
       return true;
     });
   }
-  std::set<PoolId> ids;
-  for (auto entry = client_counts_->lower_bound({scope, 0});
-       entry != client_counts_->end() && entry->first.first == scope; ++entry) {
-    ids.insert(entry->first.second);
-  }
-  return ids;
+  return *client_counts_;
 }
 
 }  // namespace clustermap::gateway

@@ -69,7 +69,10 @@ void PeeringChecks::send_queries(const ProcessSummary& summary, const RecordRead
     };
     pb::ControllerQuery message;
     *message.mutable_peering() = summary.make_peering_query(query->barrier_epoch);
-    for (const PoolId id : summary.list_peering_pools(records)) {
+    std::set<PoolId> ids;
+    std::ranges::copy(summary.list_peering_pools(records), std::inserter(ids, ids.end()));
+    std::ranges::copy(summary.list_deleted_pools(records, query->barrier_epoch), std::inserter(ids, ids.end()));
+    for (const PoolId id : ids) {
       if (!query->pool_ids || query->pool_ids->contains(id)) message.mutable_peering()->add_pool_ids(id);
     }
     if (message.peering().pool_ids().empty()) {

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include "map/copies.h"
+#include "map/deleted_pools.h"
 #include "map/keys.h"
 
 namespace clustermap::gateway {
@@ -78,6 +79,15 @@ std::vector<PoolId> ProcessSummary::list_peering_pools(const RecordReader& recor
     if (pool != nullptr && map::may_use_classes(*pool, device_classes)) ids.push_back(pool->id());
     return true;
   });
+  return ids;
+}
+
+std::vector<PoolId> ProcessSummary::list_deleted_pools(const RecordReader& records, EpochNumber barrier_epoch) const {
+  const EpochNumber min_serving_epoch = find_unconfirmed(barrier_epoch).min_serving_epoch;
+  std::vector<PoolId> ids;
+  for (const fb::DeletedPoolT& pool : map::list_deleted_pools(records)) {
+    if (min_serving_epoch < pool.epoch) ids.emplace_back(pool.pool_id);
+  }
   return ids;
 }
 

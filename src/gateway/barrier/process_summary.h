@@ -47,6 +47,8 @@ struct ProcessSummary {
   pb::ControllerQuery::Peering make_peering_query(EpochNumber barrier_epoch) const;
   // The pools that daemons which serve by peering may have served.
   std::vector<PoolId> list_peering_pools(const RecordReader& records) const;
+  // The deleted pools that are in a map which an unconfirmed process may serve.
+  std::vector<PoolId> list_deleted_pools(const RecordReader& records, EpochNumber barrier_epoch) const;
 
   const DaemonProcesses& processes;
   uint64_t version;                          // Of `processes`.

@@ -27,6 +27,8 @@ Response render_outcome(const EpochState& state, EpochNumber epoch, std::chrono:
 
 void start_barrier(const BarrierServices& services, const ExchangePtr& exchange, EpochNumber epoch,
                    const BarrierScope& scope, std::chrono::milliseconds timeout) {
+  // The coverage of a fence may depend on later assignments and revocations, which the daemons must hold too.
+  if (!scope.locations.empty()) epoch = services.replica.get_state().epoch;
   services.barriers.add_barrier(epoch, scope, timeout, [=, &services](const BarrierTable::Outcome& outcome) {
     exchange->send_response(render_outcome(services.replica.get_state(), epoch, timeout, outcome));
   });

@@ -26,7 +26,7 @@ std::vector<Route> make_routes(Components& parts) {
   const StorageServices storage{parts.config, parts.replica, parts.controller,
                                 parts.relays, parts.tls,     parts.storage_thread};
   const PlanServices plans{parts.replica, parts.planner, parts.controller};
-  const InstanceServices instances{parts.replica, parts.instances};
+  const InstanceServices instances{parts.replica, parts.instances, parts.coverage};
   const BackupServices backups{parts.config, parts.replica, parts.backup_thread};
   const SubscriberServices subscribers{parts.config, parts.replica, parts.relays, parts.background};
   const StatusServices status{subscribers,   parts.offered_module, parts.health, parts.metrics,
@@ -50,7 +50,7 @@ std::vector<Route> make_routes(Components& parts) {
       {"GET /v1/faults/{id}", kToken, bind_front(handle_get_fault, faults)},
       {"GET /v1/faults/{id}/bundle", kAdmin, bind_front(handle_get_fault_bundle, faults)},
       {"GET /v1/sessions", kToken, bind_front(handle_list_sessions, subscribers), {"client"}},
-      {"GET /v1/fence-coverage", kToken, bind_front(handle_get_fence_coverage, subscribers), {"scope"}},
+      {"GET /v1/fence-coverage", kToken, bind_front(handle_get_fence_coverage, instances), {"scope"}},
       {"GET /v1/propagation", kToken, bind_front(handle_get_propagation, subscribers)},
       {"GET /v1/instances", kToken, bind_front(handle_get_instance, instances), {"client", "instance_id"}},
       {"GET /v1/safe-to-stop",

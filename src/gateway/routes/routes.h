@@ -56,7 +56,7 @@ RouteHandler<const SubscriberServices> handle_list_sessions;
 RouteHandler<const BarrierServices> handle_barrier;
 
 // fence_coverage.cc
-RouteHandler<const SubscriberServices> handle_get_fence_coverage;
+RouteHandler<const InstanceServices> handle_get_fence_coverage;
 
 // propagation.cc
 RouteHandler<const SubscriberServices> handle_get_propagation;

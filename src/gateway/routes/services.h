@@ -15,6 +15,7 @@
 #include "gateway/http/http_server.h"
 #include "gateway/http/router.h"
 #include "gateway/queries/controller_queries.h"
+#include "gateway/queries/coverage_scanner.h"
 #include "gateway/queries/instance_registry.h"
 #include "gateway/queries/relay_queries.h"
 
@@ -102,6 +103,7 @@ struct PlanServices {
 struct InstanceServices {
   const ReplicaClient& replica;
   InstanceRegistry& instances;
+  CoverageScanner& coverage;
 };
 
 struct BackupServices {

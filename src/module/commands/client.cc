@@ -6,6 +6,7 @@
 #include "module/commands/location_fence.h"
 #include "module/commands/removal_marks.h"
 #include "module/commands/table.h"
+#include "module/fenced_locations.h"
 #include "module/instance_fences.h"
 #include "module/tenants.h"
 #include "module/token_scope.h"
@@ -89,11 +90,13 @@ Status grant_client(Transaction& transaction, const Command& command) {
     client.is_assigned = retained.is_assigned;
     client.instance_ids = std::move(retained.instance_ids);
     client.locations = std::move(retained.locations);
+    client.unlocated_since_version = retained.unlocated_since_version;
     client.instance_keys = std::move(retained.instance_keys);
     RETURN_IF_ERROR(check_keys_are_distinct(client, "public_keys"));
   }
   RETURN_IF_ERROR(claim_pool_grants(transaction, command.caller, previous, client));
   if (previous == nullptr) release_fence_pools(transaction, client.name);
+  if (previous == nullptr) initialize_locations(transaction, client);
   RETURN_IF_ERROR(assign_client_owner(transaction, command.caller, previous, client));
   if (const std::string_view owner = command.fields.get_text("owner", client.owner); owner != client.owner) {
     if (command.caller.role == Role::kOrchestrator)
@@ -124,8 +127,10 @@ void update_writer_index(fb::ClientT& client, const std::vector<std::string>& pr
 Status assign_client(Transaction& transaction, const Command& command) {
   auto client = load_client(transaction, command);
   RETURN_IF_ERROR(client);
+  const PreviousAssignment previous(*client);
   client->is_assigned = command.fields.has_member("instance_ids");
-  const std::vector<std::string> previous_ids = std::exchange(client->instance_ids, {});
+  client->instance_ids.clear();
+  if (previous.is_assigned && !client->is_assigned) RETURN_IF_ERROR(check_no_exclusive_write(transaction, *client));
   if (client->is_assigned) {
     RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kClientAssignment));
     for (const JsonValue& id : command.fields.get_member("instance_ids").children)
@@ -135,8 +140,8 @@ Status assign_client(Transaction& transaction, const Command& command) {
   if (!host.empty()) RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kLocationFences));
   RETURN_IF_ERROR(update_instance_keys(transaction, restrict_force(command), *client));
   if (command.fields.has_member("instance_keys")) RETURN_IF_ERROR(claim_existing_grants(transaction, command, *client));
-  update_writer_index(*client, previous_ids);
-  RETURN_IF_ERROR(update_locations(transaction, *client, previous_ids, host));
+  update_writer_index(*client, previous.instance_ids);
+  RETURN_IF_ERROR(update_locations(transaction, *client, previous, host));
   return transaction.put_record(map::make_client_key(client->name), *client);
 }
 
@@ -155,6 +160,7 @@ Status revoke_client(Transaction& transaction, const Command& command) {
   keep_fence_owner(transaction, name);
   keep_fence_pools(transaction, name);
   const auto* record = map::find_decoded<fb::Client>(transaction, map::make_client_key(name));
+  if (record != nullptr) archive_fenced_locations(transaction, *record);
   if (record != nullptr && record->namespaces() != nullptr) {
     fb::ClientT client = map::unpack_record(*record);
     RETURN_IF_ERROR(detach_namespaces(transaction, client, [](const auto&) { return true; }));
@@ -166,12 +172,14 @@ void estimate_client_fuel(const RecordReader& records, const JsonValue& fields, 
   if (fields.has_member("owner")) estimate.add_records(map::kTokenPrefix);
   if (const JsonValue* keys = fields.find_member("instance_keys")) estimate.add_references(keys->children.size());
   if (const JsonValue* pools = fields.find_member("pools")) estimate.add_references(pools->children.size());
+  estimate_archive_fuel(records, fields.get_text("name"), estimate);
   if (const auto* client = map::find_decoded<fb::Client>(records, map::make_client_key(fields.get_text("name")))) {
     const size_t namespace_count = flatbuffers::VectorLength(client->namespaces());
     estimate.add_references(flatbuffers::VectorLength(client->grants()) +
                             flatbuffers::VectorLength(client->locations()) +
                             flatbuffers::VectorLength(client->instance_keys()) + namespace_count);
-    if (fields.get_text("type") == "client.revoke") estimate_namespace_fuel(namespace_count, estimate);
+    if (const std::string_view type = fields.get_text("type"); type == "client.revoke" || type == "client.unassign")
+      estimate_namespace_fuel(namespace_count, estimate);
   }
 }
 
@@ -194,7 +202,9 @@ constexpr Field kAssignFields[] = {
     kClientName,
     {"instance_ids", kList<kInstanceId, kMaxAssignedInstanceCount, 0>, "The instances that may connect and do I/O"},
     {"host", kName,
-     "The host of those that are assigned for the first time, or if there is none, of those without a host", kOptional},
+     "The host of those that are assigned for the first time, or if there is none, of the one without a host. They "
+     "may connect only from there",
+     kOptional},
     {"instance_keys", kInstanceKeys,
      "By instance id, the only key with which that instance is accepted. An instance that stays assigned keeps its "
      "key, unless this gives another or an empty string",
@@ -233,6 +243,7 @@ constexpr CommandType kClientTypes[] = {
     {.name = "client.unassign",
      .role = Role::kOrchestrator,
      .summary = "Permit every instance of a client again",
+     .details = "Rejected while the client writes to an exclusive namespace",
      .consequence = "admits the instances that the assignment has fenced",
      .fields = kClientNameFields,
      .example = R"({"name": "vm-1"})",
@@ -241,7 +252,8 @@ constexpr CommandType kClientTypes[] = {
     {.name = "client.revoke",
      .role = Role::kOrchestrator,
      .summary = "Delete a client",
-     .details = "Its assignment and its attachments are deleted with it, and its blocklist entries remain",
+     .details = "Its assignment and its attachments are deleted with it, and its blocklist entries and the "
+                "fences of hosts and sites remain",
      .consequence = "ends the client's access to every pool",
      .fields = kClientNameFields,
      .example = R"({"name": "vm-1"})",

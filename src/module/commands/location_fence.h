@@ -4,10 +4,20 @@
 
 namespace clustermap::module {
 
-// Call after the `instance_ids` of `client`, a copy of its stored record, have changed from `previous_ids`. An instance
-// keeps its location while it remains or a fence denies it, so that no assignment lifts that fence. `host`, which may
-// be empty, is that of the new instances or, if there is none, of those that have no host.
-Status update_locations(const Transaction& transaction, fb::ClientT& client,
-                        const std::vector<std::string>& previous_ids, std::string_view host);
+// The state of a client before client.assign or client.unassign.
+struct PreviousAssignment {
+  explicit PreviousAssignment(const fb::ClientT& client);
+
+  bool is_assigned;
+  bool admits_unlocated;  // It admits an instance without a location.
+  std::vector<std::string> instance_ids;
+};
+
+// Call after the assignment of `client` has changed. Gives `host`, unless it is empty, to the new instances, or if
+// there is none, to the one without a location.
+Status update_locations(Transaction& transaction, fb::ClientT& client, const PreviousAssignment& previous,
+                        std::string_view host);
+// Call for a new `client`. It inherits the fenced instances of an earlier client with its name.
+void initialize_locations(Transaction& transaction, fb::ClientT& client);
 
 }  // namespace clustermap::module

@@ -90,7 +90,8 @@ constexpr CommandType kNamespaceTypes[] = {
     {.name = "namespace.attach",
      .role = Role::kOrchestrator,
      .summary = "Give a client access to a part of a pool, or change that access",
-     .details = "A second writer of an exclusive namespace gets `failed_precondition`. A new writer must wait for the "
+     .details = "A second writer of an exclusive namespace gets `failed_precondition`, as does one without an "
+                "assignment. A new writer must wait for the "
                 "barrier. Requires the feature `namespaces`",
      .fields = kAttachFields,
      .example = R"({"pool": "volumes", "namespace": "disk-1", "client": "vm-1", "access": "rw", "exclusive": true})",

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "map/copies.h"
+#include "map/deleted_pools.h"
 #include "map/pool_cleanup.h"
 #include "module/attributes.h"
 #include "module/commands/acting_sets.h"
@@ -173,6 +174,13 @@ Status continue_cleanup(Transaction& transaction, const Command& command) {
   return continue_pool_cleanup(transaction, id);
 }
 
+Status forget_pool(Transaction& transaction, const Command& command) {
+  const std::string key =
+      map::make_deleted_pool_key(command.fields.get_number("id"), command.fields.get_number("epoch"));
+  if (transaction.find_record(key)) transaction.send_write(key, std::nullopt);
+  return {};
+}
+
 Status set_pool_full(Transaction& transaction, const Command& command) {
   auto pool = load_pool(transaction, command);
   RETURN_IF_ERROR(pool);
@@ -229,6 +237,8 @@ Status delete_pool(Transaction& transaction, const Command& command) {
   if (transaction.seek_key(grant_prefix)) {
     RETURN_IF_ERROR(require_force(command, "name", "clients have grants for pool ", pool->name));
   }
+  const fb::DeletedPoolT deleted{.pool_id = pool->id, .name = pool->name, .epoch = transaction.get_header().epoch};
+  transaction.send_write(map::make_deleted_pool_key(deleted.pool_id, deleted.epoch), map::encode_record(deleted));
   delete_acting_sets(transaction, pool->id);
   RETURN_IF_ERROR(transaction.delete_record(map::make_pool_key(pool->id)));
   RETURN_IF_ERROR(delete_orphaned_attributes(transaction, make_pool_scope(pool->id)));
@@ -346,6 +356,8 @@ constexpr Field kUpdateFields[] = {
 };
 constexpr Field kAdvanceSplitFields[] = {kPoolName, {"placement_pg_count", kInteger<1, kMaxPgCount>, "The new value"}};
 constexpr Field kReleaseFields[] = {kPoolName, {"pinned_pg_count", kInteger<0, kMaxPgCount>, "The new value"}};
+constexpr Field kDeletedPoolFields[] = {{"id", kInteger<1, UINT32_MAX>, "The id of the deleted pool"},
+                                        {"epoch", kUnsigned, "The epoch of its deletion"}};
 constexpr Field kCleanupFields[] = {{"id", kInteger<1, UINT32_MAX>, "The pool id"}};
 constexpr Field kConfirmedFields[] = {kPoolName, {"confirm", kName, "The pool name again"}};
 
@@ -393,6 +405,12 @@ constexpr CommandType kPoolTypes[] = {
      .fields = kCleanupFields,
      .apply_command = continue_cleanup,
      .estimate_fuel = estimate_cleanup_fuel},
+    {.name = "pool.forget",
+     .role = Role::kController,
+     .summary = "Record that no daemon can serve a deleted pool any more, so that barriers omit it",
+     .details = "It makes no epoch",
+     .fields = kDeletedPoolFields,
+     .apply_command = forget_pool},
     {.name = "pool.set_full",
      .role = Role::kController,
      .summary = "Record whether a pool has reached its quota",

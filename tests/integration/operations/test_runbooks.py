@@ -244,6 +244,7 @@ def test_volume_is_handed_over(site):
     public_key = encode_public_key(Credentials(os.urandom(32), client_name="vm"))
     for name in ("vm-17", "vm-18"):
         site.run_clustermapctl(f"client grant {name} --no-pools --public-key {public_key}")
+        site.run_clustermapctl(f"client assign {name} boot1")
     assert "vm-18=rw" in site.run_runbook("hand-over-volume")
     assert site.list_values("namespace", "attachments") == [[{"client": "vm-18", "access": "rw", "exclusive": True}]]
 

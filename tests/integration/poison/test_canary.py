@@ -250,6 +250,36 @@ def test_a_fence_refuses_an_instance_at_an_agent_and_a_relay_below_a_member(crea
             expect_event(link, "heartbeat")
 
 
+@pytest.mark.parametrize("cause", ["pause", "hold"])
+def test_running_subscribers_learn_of_their_fences_during_a_hold(create_cluster, cause):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    cluster.add_relay("top", rack="north").start()
+    with Host(cluster, "compute", "clustermapd-faults") as host, contextlib.ExitStack() as cleanup:
+        cluster.apply_command(
+            {"type": "agent.add", "host": "compute", "public_key": host.agent.public_key, "rack": "north"}
+        )
+        readers = {name: host.attach_client(name, instance_id="a", program=READER) for name in ("kept", "revoked")}
+        for name, socket_path in [("attached", None), ("direct", cluster.directory / "absent.sock")]:
+            host.grant_client(name)
+            readers[name] = host.start_reader(client_name=name, instance_id="a", program=READER, socket_path=socket_path)
+            readers[name].wait_for_status(is_stale=False)
+        wait_until(lambda: cluster.members[0].get("/v1/agents").json["items"][0]["relay"] == "top", "the rack's relay")
+        if cause == "pause":
+            (process_id,) = cluster.members[0].find_process_ids("canary")
+            os.kill(process_id, signal.SIGSTOP)
+            cleanup.callback(os.kill, process_id, signal.SIGCONT)
+        else:
+            create_pool(cluster, "unchecked.index.abort")
+            wait_for_hold(cluster, "p/pool/")
+        epoch = cluster.apply_command({"type": "client.revoke", "name": "revoked"})["epoch"]
+        for name in ("attached", "direct"):
+            cluster.apply_command({"type": "blocklist.add", "client": name, "instance_id": "a"})
+        for name in ("revoked", "attached", "direct"):
+            readers[name].wait_for_status(is_denied=True)
+            assert readers[name].get_epoch() < epoch
+        readers["kept"].wait_for_status(uses_agent=True, is_denied=False)
+
+
 def test_a_new_subscriber_gets_the_last_good_epoch_after_all_members_restart_in_a_hold(cluster, host):
     host.agent.stop()
     good_epoch = host.grant_client("vm")

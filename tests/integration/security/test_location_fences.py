@@ -1,6 +1,8 @@
 """Fences of hosts and sites, through clustermapctl, agents and relays."""
 
+import contextlib
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -51,6 +53,10 @@ def start_writer(host, name, instance_id="first", assigned_host=None, **options)
     return reader
 
 
+def make_fence(host_name):
+    return {"type": "host.fence", "host": host_name}
+
+
 def wait_for_session(ctl, name):
     wait_until(lambda: ctl.get_json(f"session list --client {name}")["items"], f"the session of {name}")
 
@@ -81,18 +87,85 @@ def test_fence_denies_attached_and_direct_instances_and_no_later_one(cluster, ct
     host.start_reader(client_name="attached", instance_id="first").wait_until_attached()
 
 
-@pytest.mark.parametrize("scope", ["host fence host1", "site fence east"])
-def test_wait_names_the_connected_instances_that_the_fence_misses(ctl, host, scope):
-    start_writer(host, "unassigned").wait_until_attached()
-    start_writer(host, "misassigned", assigned_host="storage").wait_until_attached()
-    for name in ("unassigned", "misassigned"):
-        wait_for_session(ctl, name)
-    message = ctl.run_command(f"{scope} --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
-    assert "'first' of client 'unassigned'" in message and "'first' of client 'misassigned'" in message
+@pytest.mark.parametrize("stop_signal", [None, signal.SIGTERM, signal.SIGKILL])
+def test_instance_is_denied_on_another_host_than_its_assignment_names(cluster, ctl, host, stop_signal):
+    """Without the agent, it connects directly."""
+    start_writer(host, "placed", assigned_host="host1").wait_until_attached()
+    host.grant_client("misplaced", pools={"volumes": "rw"})
+    ctl.run_command("client assign misplaced first --host storage")
+    if stop_signal:
+        host.agent.stop(stop_signal)
+    reader = host.start_reader(client_name="misplaced", instance_id="first")
+    reader.wait_for_status(is_denied=True)
+    assert reader.get_epoch() == 0
+    host.start_reader(client_name="placed", instance_id="first").wait_for_status(is_stale=False)
+    ctl.run_command("host fence host1 --wait")
 
+
+@pytest.mark.parametrize("scope", ["host fence host1", "site fence east"])
+def test_wait_names_a_running_instance_that_has_received_a_false_host(ctl, host, scope):
+    reader = start_writer(host, "misassigned").wait_until_attached()
+    wait_for_session(ctl, "misassigned")
+    assert "misassigned" in ctl.run_command(f"{scope} --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+    ctl.run_command("client assign misassigned first --host storage")
+    reader.wait_for_status(is_denied=True)
+    name = ":".join(scope.split()[::2])
+    wait_until(lambda: not ctl.get_json(f"location-fence show {name}")["covered"], "the relay's report")
+    assert "'first' of client 'misassigned'" in ctl.run_command(f"{scope} --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
     ctl.run_command("client assign misassigned --none")
-    ctl.run_command("client assign unassigned first --host host1")
     ctl.run_command(f"{scope} --wait")
+
+
+@pytest.mark.parametrize("scope", ["host fence host1", "site fence east"])
+@pytest.mark.parametrize("is_assigned", [False, True])
+def test_instance_that_is_located_after_the_fence_needs_another(ctl, host, scope, is_assigned):
+    reader = start_writer(host, "vm").wait_until_attached()
+    if is_assigned:
+        ctl.run_command("client assign vm first")
+    ctl.run_command(f"{scope} --wait --request-id first-fence", exit_code=EXIT_UNKNOWN_TARGET)
+    ctl.run_command("client assign vm first --host host1")
+    message = ctl.run_command(f"{scope} --wait --request-id first-fence", exit_code=EXIT_UNKNOWN_TARGET).stderr
+    assert "'first' of client 'vm'" in message and "new request id" in message
+    ctl.run_command(f"{scope} --wait --request-id second-fence")
+    reader.wait_for_status(is_denied=True)
+
+    # A client that is created after the fence has run nowhere before it.
+    start_writer(host, "successor", assigned_host="host1").wait_until_attached()
+    ctl.run_command(f"{scope} --wait --request-id second-fence")
+
+
+def test_barrier_of_a_host_waits_for_the_changes_after_its_fence(cluster, ctl, host):
+    host.grant_client("unlocated", pools={"volumes": "rw"})
+    fence_epoch = ctl.get_json("host fence host1 --request-id fence")["epoch"]
+    ctl.get_json("client show unlocated")  # The read waits for the seal.
+    epoch = ctl.get_json("client revoke unlocated --yes")["epoch"]
+    assert ctl.get_json("host fence host1 --request-id fence --wait")["barrier"]["barrier_epoch"] >= epoch
+    assert cluster.members[0].get(f"/v1/barrier?epoch={fence_epoch}&host=host1").json["barrier_epoch"] >= epoch
+
+
+def test_evacuation_succeeds_with_a_silent_host_and_two_silent_members(create_cluster):
+    cluster = create_cluster(member_count=5)
+    cluster.apply_command({"type": "pool.create", "name": "volumes", "pg_count": 1, "size": 1, "force": True})
+    with Host(cluster, "host1") as host, contextlib.ExitStack() as cleanup:
+        start_writer(host, "vm", assigned_host="host1").wait_until_attached()
+        host.agent.send_signal(signal.SIGSTOP)
+        for member in cluster.members[3:]:
+            member.send_signal(signal.SIGSTOP)
+            cleanup.callback(member.send_signal, signal.SIGCONT)
+        wait_until(lambda: cluster.members[0].send_command(make_fence("host1")).status == 200, "a leader")
+        result = Clustermapctl(cluster).get_json(f"--member {cluster.members[0].address} host fence host1 --wait")
+        assert result["coverage"]["host:host1"]["fenced_count"] == 1
+
+
+def test_coverage_of_many_hosts_at_once_is_that_of_each(cluster, host):
+    hosts = [f"compute{index}" for index in range(200)]
+    grant = {"type": "client.grant", "public_keys": [host.public_key], "pools": {"volumes": "rw"}}
+    commands = [grant | {"name": name} for name in hosts[::2]]
+    commands += [{"type": "client.assign", "name": name, "instance_ids": ["a"], "host": name} for name in hosts[::2]]
+    cluster.apply_command({"type": "batch", "commands": commands + [make_fence(name) for name in hosts]})
+    with ThreadPoolExecutor(50) as executor:
+        answers = executor.map(lambda name: cluster.members[0].get(f"/v1/fence-coverage?scope=host:{name}").json, hosts)
+    assert [(answer["covered"], answer["fenced_count"]) for answer in answers] == [(True, 1), (False, 0)] * 100
 
 
 def test_fence_outlasts_the_assignment(ctl, host):
@@ -103,6 +176,10 @@ def test_fence_outlasts_the_assignment(ctl, host):
     ctl.run_command("host fence host1 --wait")
     assert "locations" in ctl.run_command(f"undo {log_index} --yes", exit_code=2).stderr
     epoch = ctl.get_json("client unassign vm --yes")["epoch"]
+    host.start_reader(client_name="vm", instance_id="second").wait_for_epoch(epoch)
+    host.start_reader(client_name="vm", instance_id="first").wait_for_status(is_denied=True)
+    ctl.run_command("client revoke vm --yes")
+    epoch = host.grant_client("vm", pools={"volumes": "rw"})
     host.start_reader(client_name="vm", instance_id="second").wait_for_epoch(epoch)
     host.start_reader(client_name="vm", instance_id="first").wait_for_status(is_denied=True)
 

@@ -1,6 +1,7 @@
 """Namespaces on a running cluster. tests/unit/module/namespace_test.cc has the rules of the commands."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -43,6 +44,11 @@ def make_grant(name, **fields):
     return {"type": "client.grant", "name": name, "public_keys": [PUBLIC_KEY], "pools": {}} | fields
 
 
+def make_writer(name, instance_id="instance", **fields):
+    """Returns the commands that create a client which may write to an exclusive namespace."""
+    return [make_grant(name, **fields), {"type": "client.assign", "name": name, "instance_ids": [instance_id]}]
+
+
 def make_attachment(namespace, client, access="rw", **fields):
     identity = {"pool": "volumes", "namespace": namespace, "client": client}
     return {"type": "namespace.attach", **identity, "access": access, "exclusive": "w" in access} | fields
@@ -77,7 +83,7 @@ def wait_for_decision(daemon, *request):
 def test_handover_returns_only_once_no_daemon_allows_the_old_writer(cluster):
     with Host(cluster, "host0") as host, Client(cluster.client_config_file) as client:
         daemon, paused_daemon = start_daemon(host, 0), start_daemon(host, 1)
-        grants = [make_grant("old"), make_grant("new"), make_grant("wide", pools={"volumes": "rw"})]
+        grants = [*make_writer("old"), *make_writer("new"), make_grant("wide", pools={"volumes": "rw"})]
         cluster.apply_command(make_batch(grants))
         first_epoch = client.hand_over_namespace("volumes", "disk", None, "old", timeout_s=50)
         requests = [("old", "disk"), ("old", "other"), ("old", ""), ("new", "disk"), ("wide", "disk"), ("wide", "")]
@@ -98,10 +104,10 @@ def test_handover_returns_only_once_no_daemon_allows_the_old_writer(cluster):
 
 def test_vm_on_a_filtered_host_learns_its_own_attachments(shared_cluster, monkeypatch):
     cluster = shared_cluster
-    credentials = Credentials(os.urandom(32), client_name="filtered-vm")
-    grant = make_grant("filtered-vm", public_keys=[encode_public_key(credentials)], sections=["topology", "pools"])
+    credentials = Credentials(os.urandom(32), client_name="filtered-vm", instance_id="instance")
+    vm = make_writer("filtered-vm", public_keys=[encode_public_key(credentials)], sections=["topology", "pools"])
     attachments = [make_attachment("own-disk", "filtered-vm"), make_attachment("secret-disk", "secret-tenant")]
-    cluster.apply_command(make_batch([grant, make_grant("secret-tenant"), *attachments]))
+    cluster.apply_command(make_batch([*vm, *make_writer("secret-tenant"), *attachments]))
     own_disk, image = records.NamespaceGrant(1, "own-disk", "rw", True), records.NamespaceGrant(1, "image", "r", False)
     with Host(cluster, "compute") as host, contextlib.ExitStack() as stack:
         monkeypatch.setenv("CLUSTERMAP_AGENT_SOCKET", str(host.agent.socket_path))
@@ -153,6 +159,7 @@ def test_undo_reverts_a_handover_and_a_revocation_but_not_after_a_later_handover
 
     for name in ("undo-a", "undo-b", "undo-c"):
         ctl.run_command(f"client grant {name} --no-pools --public-key {PUBLIC_KEY}")
+        ctl.run_command(f"client assign {name} instance")
     ctl.run_command("namespace attach volumes undone undo-b rw --exclusive")
     assert "undo-b" in ctl.run_command("namespace attach volumes undone undo-a rw", exit_code=4).stderr
     handover = "namespace hand-over volumes undone undo-b undo-a --wait --wait-timeout 50s"
@@ -168,9 +175,19 @@ def test_undo_reverts_a_handover_and_a_revocation_but_not_after_a_later_handover
     assert get_attachments(shared_cluster, "undone") == {"undo-c": "rw"}
 
 
+def test_undo_detaches_an_exclusive_writer_before_it_unassigns_it(shared_cluster):
+    shared_cluster.apply_command(make_grant("late"))
+    attachment = make_attachment("late", "late")
+    assert "client.assign" in shared_cluster.resolve_command(attachment).json["error"]["message"]
+    get_attachments(shared_cluster, "late")  # The read waits for the seal.
+    log_index = shared_cluster.apply_command(make_batch([make_writer("late")[1], attachment]))["log_index"]
+    Clustermapctl(shared_cluster).run_command(f"undo {log_index} --yes")
+    assert get_attachments(shared_cluster, "late") == {}
+
+
 def test_applying_an_old_export_changes_no_attachment(shared_cluster):
     ctl = Clustermapctl(shared_cluster)
-    commands = [make_grant("state-a"), make_grant("state-b"), make_attachment("state", "state-a")]
+    commands = [*make_writer("state-a"), *make_writer("state-b"), make_attachment("state", "state-a")]
     shared_cluster.apply_command(make_batch(commands))
     state = json.loads(ctl.run_command("export --kind client").stdout)
     ctl.run_command("namespace hand-over volumes state state-a state-b")
@@ -184,7 +201,7 @@ def test_restore_keeps_the_attachments_and_a_pool_deletion_removes_any_number(cl
     for first_index in range(0, 6000, 250):
         names = [f"vm-{index}" for index in range(first_index, first_index + 250)]
         attachments = [make_attachment(f"{name}-{disk}", name) for name in names for disk in range(2)]
-        cluster.apply_command(make_batch([*map(make_grant, names), *attachments]))
+        cluster.apply_command(make_batch([*itertools.chain(*map(make_writer, names)), *attachments]))
     backup_file = save_backup(cluster, tmp_path / "backup")
     erase_member(member)
     run_restore(member, "--file", backup_file)
@@ -207,8 +224,9 @@ def start_driver(host, program, environment=None, **options):
 def test_cpp_client_fetches_its_attachments(shared_cluster):
     with Host(shared_cluster, "cpp-host") as host:
         host.grant_client("cpp-vm", sections=["topology", "pools"])
-        environment = host.agent.make_environment()
-        driver = start_driver(host, BINARY_DIRECTORY / "client-driver", environment, client_name="cpp-vm")
+        shared_cluster.apply_command(make_writer("cpp-vm")[1])
+        environment, identity = host.agent.make_environment(), {"client_name": "cpp-vm", "instance_id": "instance"}
+        driver = start_driver(host, BINARY_DIRECTORY / "client-driver", environment, **identity)
         assert driver.call_method("fetch_attachments") == []
         epoch = shared_cluster.apply_command(make_attachment("cpp-disk", "cpp-vm"))["epoch"]
         driver.call_method("wait_for_epoch", epoch=epoch)
@@ -222,7 +240,7 @@ def test_daemon_written_for_the_previous_release_works_until_a_namespace_is_used
     (member,) = cluster.members
     with Host(cluster, "host0") as host:
         create_daemon(cluster, 0, host="host0", public_key=host.public_key)
-        cluster.apply_command(make_grant("vm"))
+        cluster.apply_command(make_batch(make_writer("vm")))
         daemon = start_driver(host, OLD_DRIVER, environment, client_name="", daemon_id=0)
         daemon.call_method("boot_daemon", addresses=["192.0.2.1:6800"])
         attachment = make_attachment("disk", "vm", force=True)

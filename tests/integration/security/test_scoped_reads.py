@@ -213,6 +213,7 @@ def test_dry_run_is_filtered_like_a_watch(member, token):
 
 def test_errors_name_no_other_tenant(member):
     member.cluster.apply_command(make_grant(f"{HIDDEN}-writer", green="r"))
+    member.cluster.apply_command({"type": "client.assign", "name": f"{HIDDEN}-writer", "instance_ids": ["a"]})
     exclusive = {"access": "rw", "exclusive": True}
     member.cluster.apply_command(make_attachment("blue", "disk", f"{HIDDEN}-writer") | exclusive)
     assert member.send_command(make_grant("blue-second-writer"), token="by-pool").status == 200

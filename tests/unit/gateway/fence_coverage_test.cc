@@ -5,6 +5,8 @@
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/racks.h"
+#include "map/record_codec.h"
+#include "records/record_set.h"
 
 namespace clustermap::gateway {
 namespace {
@@ -43,7 +45,7 @@ class FenceCoverageTest : public testing::Test {
 
   // The client has the instance "a", which is assigned unless `host` is empty.
   void add_client(const std::string& name, const std::string& host, const std::string& site = "", uint64_t version = 1,
-                  uint32_t access = map::kWriteAccess) {
+                  uint32_t access = map::kWriteAccess, uint64_t min_start_version = 0) {
     fb::ClientT client;
     client.name = name;
     client.public_keys.resize(map::kPublicKeySize);
@@ -56,53 +58,54 @@ class FenceCoverageTest : public testing::Test {
       location.host = host;
       location.site = site;
       location.version = version;
+      location.min_start_version = min_start_version;
     }
     records.put_record(map::make_client_key(name), map::encode_record(client));
   }
 
-  static pb::RelayAnswer::Session make_session(const std::string& name, const std::string& agent_host,
-                                               const std::string& address = "") {
-    pb::RelayAnswer::Session session;
-    session.set_client_name(name);
-    session.set_instance_id("a");
-    session.set_agent_host(agent_host);
-    session.set_address(address);
-    return session;
+  FenceCoverage compute_coverage(const std::string& scope, const std::set<Instance>& misplaced_instances = {}) const {
+    return compute_fence_coverages(records, {scope, "host:e1", "site:east", "site:unfenced"}, misplaced_instances)
+        .at(scope);
   }
 
   RecordSet records;
 };
 
-TEST_F(FenceCoverageTest, NamesConnectedInstancesThatAreNeitherFencedNorNew) {
+TEST_F(FenceCoverageTest, NamesMisplacedInstancesThatAreStillAdmitted) {
   add_client("fenced", "e1", "east");
   add_client("new", "e1", "east", kFenceVersion + 1);
-  add_client("misassigned", "w1", "west");
-  add_client("unassigned", "");
-  add_client("blocklisted", "");
-  add_client("elsewhere", "");
+  for (const char* name : {"misassigned", "blocklisted", "elsewhere"}) add_client(name, "w1", "west");
   records.put_record(map::make_instance_blocklist_key("blocklisted", "a"), "");
+  std::set<Instance> misplaced_instances{{"elsewhere", "a", "w2"}};
+  for (const char* name : {"fenced", "new", "misassigned", "blocklisted", "revoked"})
+    misplaced_instances.insert({name, "a", "e1"});
   for (const char* scope : {"host:e1", "site:east"}) {
-    FenceCoverage coverage(records, scope);
-    for (const char* name : {"fenced", "new", "misassigned", "unassigned", "blocklisted", "revoked"})
-      coverage.add_session(make_session(name, "e1"));
-    coverage.add_session(make_session("elsewhere", "w1"));
-    EXPECT_THAT(coverage.get_agent_hosts(), ElementsAre("e1"));
-    EXPECT_EQ(coverage.get_fenced_count(), 1);
-    EXPECT_THAT(coverage.get_unfenced_instances(),
-                ElementsAre(Instance{"misassigned", "a", "e1"}, Instance{"unassigned", "a", "e1"}));
+    EXPECT_TRUE(compute_coverage(scope).is_covered());
+    const FenceCoverage coverage = compute_coverage(scope, misplaced_instances);
+    EXPECT_EQ(coverage.fenced_count, 1);
+    EXPECT_THAT(coverage.unfenced_instances, ElementsAre(Instance{"misassigned", "a", "e1"}));
   }
 }
 
-TEST_F(FenceCoverageTest, AttributesADirectSessionByAnAddressThatIsNotLoopback) {
-  add_client("direct", "");
-  add_client("other", "");
-  FenceCoverage coverage(records, "host:e1");
-  coverage.add_address("e1", "192.0.2.1");
-  coverage.add_address("e1", "127.0.0.1:6800");
-  EXPECT_THAT(coverage.get_origins().addresses(), ElementsAre("192.0.2.1"));
-  coverage.add_session(make_session("direct", "", "192.0.2.1:40000"));
-  coverage.add_session(make_session("other", "", "127.0.0.1:40000"));
-  EXPECT_THAT(coverage.get_unfenced_instances(), ElementsAre(Instance{"direct", "a", "e1"}));
+TEST_F(FenceCoverageTest, InstanceThatGotItsLocationAfterTheFenceIsNoSuccessor) {
+  add_client("late", "e1", "east", kFenceVersion + 2, map::kWriteAccess, kFenceVersion - 1);
+  add_client("new", "e1", "east", kFenceVersion + 2, map::kWriteAccess, kFenceVersion + 1);
+  add_client("late-siteless", "unknown", "", kFenceVersion + 2, map::kWriteAccess, kFenceVersion - 1);
+  add_client("new-siteless", "unknown", "", kFenceVersion + 2);
+  for (const char* scope : {"host:e1", "site:east"})
+    EXPECT_THAT(compute_coverage(scope).unfenced_instances, ElementsAre(Instance{"late", "a", "e1"}));
+  EXPECT_THAT(compute_coverage("site:east").unlocated_clients, ElementsAre("late-siteless"));
+}
+
+TEST_F(FenceCoverageTest, CountsEveryUnlocatedWriterAndEveryRecordThatDoesNotDecode) {
+  records.put_record(map::make_client_key("broken"), "text");
+  for (size_t index = 0; index < FenceCoverage::kMaxListedCount; ++index) add_client("vm" + std::to_string(index), "");
+  for (const char* scope : {"host:e1", "site:east"}) {
+    const FenceCoverage coverage = compute_coverage(scope);
+    EXPECT_EQ(coverage.unlocated_count, FenceCoverage::kMaxListedCount + 1);
+    ASSERT_EQ(coverage.unlocated_clients.size(), FenceCoverage::kMaxListedCount);
+    EXPECT_EQ(coverage.unlocated_clients.front(), "broken");
+  }
 }
 
 TEST_F(FenceCoverageTest, SiteAlsoNeedsTheSiteOfEachWriter) {
@@ -110,17 +113,16 @@ TEST_F(FenceCoverageTest, SiteAlsoNeedsTheSiteOfEachWriter) {
   add_client("no-site-then", "w1");
   add_client("no-site-now", "unknown");
   add_client("reader", "", "", 1, map::kReadAccess);
-  const FenceCoverage site(records, "site:east");
-  EXPECT_THAT(site.get_unlocated_clients(), ElementsAre("no-site-now"));
+  const FenceCoverage site = compute_coverage("site:east");
+  EXPECT_THAT(site.unlocated_clients, ElementsAre("no-site-now"));
   // The host's fence denies it.
-  EXPECT_THAT(site.get_unfenced_instances(), IsEmpty());
+  EXPECT_THAT(site.unfenced_instances, IsEmpty());
   records.delete_record(map::make_location_fence_key("host:e1"));
-  EXPECT_THAT(FenceCoverage(records, "site:east").get_unfenced_instances(),
-              ElementsAre(Instance{"moved-here", "a", "e1"}));
+  EXPECT_THAT(compute_coverage("site:east").unfenced_instances, ElementsAre(Instance{"moved-here", "a", "e1"}));
 
-  const FenceCoverage host(records, "host:typo");
-  EXPECT_EQ(host.get_unlocated_count(), 0);
-  EXPECT_FALSE(host.is_scope_known());
+  const FenceCoverage host = compute_coverage("host:typo");
+  EXPECT_EQ(host.unlocated_count, 0);
+  EXPECT_FALSE(host.is_scope_known);
 }
 
 TEST_F(FenceCoverageTest, WriterOnAHostThatHasLostItsSiteIsUnlocated) {
@@ -128,7 +130,7 @@ TEST_F(FenceCoverageTest, WriterOnAHostThatHasLostItsSiteIsUnlocated) {
   add_client("joined", "e1");
   add_client("moved", "e1", "west");
   records.delete_record(map::make_agent_key("e1"));
-  EXPECT_THAT(FenceCoverage(records, "site:east").get_unlocated_clients(), ElementsAre("joined", "moved"));
+  EXPECT_THAT(compute_coverage("site:east").unlocated_clients, ElementsAre("joined", "moved"));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "map/keys.h"
+#include "map/racks.h"
 #include "map/record_codec.h"
 
 namespace clustermap::gateway {
@@ -29,7 +30,7 @@ class GrantHistoryTest : public testing::Test {
   }
 
   void grant_pools(const std::string& name, const std::set<PoolId>& pool_ids, const std::string& host = "",
-                   const std::set<PoolId>& namespace_pool_ids = {}) {
+                   const std::set<PoolId>& namespace_pool_ids = {}, const std::string& site = "east") {
     fb::ClientT client;
     for (const PoolId id : namespace_pool_ids) {
       client.namespaces.push_back(
@@ -41,7 +42,7 @@ class GrantHistoryTest : public testing::Test {
       fb::InstanceLocationT& location = *client.locations.emplace_back(std::make_unique<fb::InstanceLocationT>());
       location.instance_id = "a";
       location.host = host;
-      location.site = "east";
+      location.site = site;
     }
     client.name = name;
     client.public_keys = {0};
@@ -137,6 +138,39 @@ TEST_F(GrantHistoryTest, LocationHasThePoolsOfAClientThatLeftWhileADaemonMayMiss
     EXPECT_THAT(find_location_pools("host:h1", departure_epoch - 1), Optional(ElementsAre(2, 3)));
     EXPECT_THAT(find_location_pools("host:h1", departure_epoch), Optional(ElementsAre(3)));
   }
+}
+
+TEST_F(GrantHistoryTest, EveryLocationHasThePoolsOfAWriterWhileThatHadNoLocation) {
+  grant_pools("neighbor", {1}, "h1");
+  grant_pools("reassigned", {2});
+  grant_pools("revoked", {3});
+  EXPECT_THAT(find_location_pools("host:h1", state.epoch), Optional(ElementsAre(1, 2, 3)));
+  grant_pools("reassigned", {2}, "h2");
+  write_client("revoked", std::nullopt);
+  for (const bool reads_history : {false, true}) {
+    if (reads_history) {
+      history.handle_snapshot(state);
+      history.extend_to_epoch(1);
+    }
+    EXPECT_THAT(find_location_pools("host:h1", state.epoch - 2), Optional(ElementsAre(1, 2, 3)));
+    EXPECT_THAT(find_location_pools("host:h1", state.epoch), Optional(ElementsAre(1)));
+  }
+  write_client("broken", "undecodable");
+  EXPECT_EQ(find_location_pools("host:h1", state.epoch), std::nullopt);
+}
+
+TEST_F(GrantHistoryTest, SiteHasThePoolsOfEachHostThatIsInNoOtherSite) {
+  for (const auto& [host, site] : {std::pair{"joined", "west"}, {"other", "north"}}) {
+    state.records.put_record(map::make_rack_key(host), map::encode_record(fb::RackT{.name = host, .site = site}));
+    state.records.put_record(map::make_agent_key(host),
+                             map::encode_record(fb::AgentT{.host = host, .public_key = {0}, .rack = host}));
+  }
+  grant_pools("resident", {1}, "joined", {}, "west");
+  grant_pools("moved", {2}, "joined");
+  grant_pools("siteless", {3}, "unknown");
+  grant_pools("elsewhere", {4}, "other");
+  for (const char* name : {"moved", "siteless", "elsewhere"}) write_client(name, std::nullopt);
+  EXPECT_THAT(find_location_pools("site:west", 1), Optional(ElementsAre(1, 2, 3)));
 }
 
 TEST_F(GrantHistoryTest, LocationIncludesEveryPastPoolOfEachClientThatWasThere) {

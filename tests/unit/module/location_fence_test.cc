@@ -1,6 +1,7 @@
 #include "base/features.h"
 #include "map/access.h"
 #include "map/keys.h"
+#include "map/record_codec.h"
 #include "protocol/map_budget.h"
 #include "unit/module/fixture.h"
 
@@ -35,6 +36,20 @@ class LocationFenceTest : public ModuleTest {
     return {{"type", kind + "." + verb}, {kind, name}};
   }
 
+  static json make_grant() {
+    return {
+        {"type", "client.grant"}, {"name", "vm-0"}, {"public_keys", {make_public_key(5)}}, {"pools", json::object()}};
+  }
+
+  uint64_t get_min_start_version(std::string_view instance_id) const {
+    const auto* client = map::find_decoded<fb::Client>(map.records, map::make_client_key("vm-0"));
+    return map::find_instance_location(*client, instance_id)->min_start_version();
+  }
+
+  bool has_archive() const {
+    return map.records.find_record("s/fenced-locations/vm-0/" + map::format_key_number(0)).has_value();
+  }
+
   std::string list_admitted_instances() const {
     std::string ids;
     for (const char* id : {"a", "b", "c"}) ids += map::admits_instance(map.records, "vm-0", id) ? id : "";
@@ -66,8 +81,7 @@ TEST_F(LocationFenceTest, DeniesOnlyTheEarlierInstancesOfItsScope) {
 TEST_F(LocationFenceTest, NoOtherCommandLiftsIt) {
   assign_client("a", "host-0");
   map.apply_valid_command(make_fence("site", "east"));
-  const json grant = {
-      {"type", "client.grant"}, {"name", "vm-0"}, {"public_keys", {make_public_key(5)}}, {"pools", json::object()}};
+  const json grant = make_grant();
   for (const json& command :
        {make_assignment("a"), make_assignment("a", "host-0"), make_assignment("a", "host-2"), grant,
         R"({"type": "rack.move", "rack": "rack-0", "site": "west", "force": true})"_json,
@@ -80,8 +94,7 @@ TEST_F(LocationFenceTest, NoOtherCommandLiftsIt) {
 
 TEST_F(LocationFenceTest, OutlastsTheAssignmentUntilItIsRemoved) {
   const json unassignment{{"type", "client.unassign"}, {"name", "vm-0"}};
-  const json grant = {
-      {"type", "client.grant"}, {"name", "vm-0"}, {"public_keys", {make_public_key(5)}}, {"pools", json::object()}};
+  const json grant = make_grant();
   for (const auto& [kind, name] : {std::pair{"host", "host-0"}, {"site", "east"}}) {
     assign_client("a", "host-0");
     map.apply_valid_command(make_fence(kind, name));
@@ -104,16 +117,77 @@ TEST_F(LocationFenceTest, OutlastsTheAssignmentUntilItIsRemoved) {
   }
 }
 
-TEST_F(LocationFenceTest, ClientKeepsTheLastSixteenFencedLocations) {
-  for (const char* ids : {"ABCDEFGH", "IJKLMNOP", "QRSTUVWX", "abcdefgh"}) {
-    assign_client(ids, "host-0");
-    map.apply_valid_command(make_fence("site", "east"));
-  }
-  map.apply_valid_command({{"type", "client.unassign"}, {"name", "vm-0"}});
-  const json locations = get_item("/v1/clients/vm-0").at("locations");
-  EXPECT_EQ(locations.size(), 16);
-  EXPECT_EQ(locations.at(0).at("instance_id"), "Q");
+TEST_F(LocationFenceTest, OutlastsTheClientUntilItIsRemoved) {
+  const json revocation{{"type", "client.revoke"}, {"name", "vm-0"}};
+  assign_client("a", "host-0");
+  assign_client("ab", "host-2");
+  map.apply_valid_command(make_fence("host", "host-0"));
+  map.apply_valid_command(revocation, "orchestrator");
+  map.apply_valid_command(make_grant(), "orchestrator");
+  EXPECT_EQ(list_admitted_instances(), "bc");
+  map.apply_valid_command(make_batch({revocation, make_grant(), make_assignment("a", "host-2")}));
   EXPECT_EQ(list_admitted_instances(), "");
+  EXPECT_FALSE(has_archive());
+
+  map.apply_valid_command(revocation);
+  map.apply_valid_command(make_fence("site", "west"));
+  map.apply_valid_command(make_fence("site", "west", "unfence"));
+  EXPECT_TRUE(has_archive());
+  map.apply_valid_command(make_fence("host", "host-0", "unfence"));
+  EXPECT_FALSE(has_archive());
+  map.apply_valid_command(make_grant());
+  EXPECT_EQ(list_admitted_instances(), "abc");
+}
+
+TEST_F(LocationFenceTest, DeniesAnyNumberOfFormerInstancesAndKeepsTheRecordSmall) {
+  const json unassignment{{"type", "client.unassign"}, {"name", "vm-0"}};
+  assign_client("");
+  assign_client("abc", "host-0");
+  for (int index = 0; index < 300; ++index) {
+    map.apply_valid_command(make_fence("site", "east"));
+    json assignment = make_assignment("", "host-0");
+    assignment["instance_ids"] = {std::to_string(index)};
+    map.apply_valid_command(assignment);
+  }
+  EXPECT_EQ(get_item("/v1/clients/vm-0").at("locations").size(), 17);
+  EXPECT_EQ(apply_json(unassignment), "failed_precondition name");
+  assign_client("a", "host-2");
+  EXPECT_EQ(list_admitted_instances(), "");
+  map.apply_valid_command({{"type", "client.revoke"}, {"name", "vm-0"}});
+  map.apply_valid_command(make_grant());
+  EXPECT_EQ(list_admitted_instances(), "");
+
+  map.apply_valid_command(make_fence("site", "east", "unfence"));
+  map.apply_valid_command(unassignment);
+  EXPECT_EQ(list_admitted_instances(), "abc");
+  EXPECT_FALSE(has_archive());
+}
+
+TEST_F(LocationFenceTest, LocationTellsSinceWhenItsInstanceMayHaveRun) {
+  const auto get_version = [this] { return get_item("/v1/clients/vm-0").at("version").get<uint64_t>(); };
+  map.apply_valid_command({{"type", "client.revoke"}, {"name", "vm-0"}});
+  map.apply_valid_command(make_grant());
+  const uint64_t creation_version = get_version();
+  map.apply_valid_command(make_grant());
+  assign_client("a", "host-0");
+  EXPECT_EQ(get_min_start_version("a"), creation_version);
+  assign_client("b", "host-0");
+  EXPECT_EQ(get_min_start_version("b"), 0);
+  assign_client("c");
+  const uint64_t assignment_version = get_version();
+  assign_client("c", "host-0");
+  EXPECT_EQ(get_min_start_version("c"), assignment_version);
+}
+
+TEST_F(LocationFenceTest, TwoInstancesThatMayBeRunningDoNotGetOneHost) {
+  EXPECT_EQ(apply_json(make_assignment("ab", "host-2")), "failed_precondition host");
+  assign_client("ab");
+  EXPECT_EQ(apply_json(make_assignment("ab", "host-2")), "failed_precondition host");
+  assign_client("");
+  EXPECT_EQ(apply_json(make_assignment("ab", "host-2")), "applied");
+  const json revocation{{"type", "client.revoke"}, {"name", "vm-0"}};
+  map.apply_valid_command(revocation);
+  EXPECT_EQ(apply_json(make_batch({make_grant(), make_assignment("ab", "host-2")})), "applied");
 }
 
 TEST_F(LocationFenceTest, SourceOfAMigrationDoesNotGetTheHostOfTheTarget) {

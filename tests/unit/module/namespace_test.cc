@@ -31,7 +31,10 @@ const json kExclusive = {{"exclusive", true}};
 // "vm-0" has a grant for the whole pool, and "a" and "b" have none.
 class NamespaceTest : public ModuleTest {
  protected:
-  void SetUp() override { map.apply_valid_command(make_batch({make_grant("a"), make_grant("b")})); }
+  void SetUp() override {
+    map.apply_valid_command(make_batch({make_grant("a"), make_grant("b")}));
+    for (const char* name : {"a", "b"}) assign_instances({"1"}, name);
+  }
 
   // Returns "", "r", "w" or "rw".
   std::string get_access(const char* client_name, const char* name = "disk", const char* instance_id = "1") const {
@@ -42,8 +45,8 @@ class NamespaceTest : public ModuleTest {
     return std::string(has_access(map::kReadAccess) ? "r" : "") + (has_access(map::kWriteAccess) ? "w" : "");
   }
 
-  void assign_instances(const json& instance_ids) {
-    map.apply_valid_command({{"type", "client.assign"}, {"name", "a"}, {"instance_ids", instance_ids}});
+  void assign_instances(const json& instance_ids, const char* name = "a") {
+    map.apply_valid_command({{"type", "client.assign"}, {"name", name}, {"instance_ids", instance_ids}});
   }
 
   void create_token(const char* name, const json& fields) {
@@ -97,6 +100,19 @@ TEST_F(NamespaceTest, ANamespaceWithTwoWritersCannotBecomeExclusive) {
   ASSERT_EQ(apply_json(make_batch({make_attachment("a", "rw"), make_attachment("b", "rw")})), "applied");
   EXPECT_EQ(apply_json(make_attachment("a", "rw", kExclusive)), "failed_precondition namespace");
   EXPECT_EQ(apply_json(make_attachment("vm-0", "r", kExclusive)), "failed_precondition namespace");
+}
+
+TEST_F(NamespaceTest, TheWriterOfAnExclusiveNamespaceIsAlwaysAssigned) {
+  const json unassignment{{"type", "client.unassign"}, {"name", "a"}};
+  EXPECT_EQ(apply_json(make_attachment("vm-0", "rw", {{"exclusive", true}, {"force", true}})),
+            "failed_precondition client");
+  ASSERT_EQ(apply_json(make_attachment("vm-0", "rw")), "applied");
+  EXPECT_EQ(apply_json(make_attachment("b", "r", kExclusive)), "failed_precondition client");
+  ASSERT_EQ(apply_json(make_batch({make_detachment("vm-0"), make_attachment("b", "r", kExclusive)})), "applied");
+  EXPECT_EQ(apply_json(make_attachment("vm-0", "rw")), "failed_precondition client");
+  ASSERT_EQ(apply_json(make_attachment("a", "rw")), "applied");
+  EXPECT_EQ(apply_json(unassignment), "failed_precondition name");
+  EXPECT_EQ(apply_json(make_batch({make_detachment("b"), unassignment})), "applied");
 }
 
 TEST_F(NamespaceTest, AGrantOnThePoolPermitsNoWriteToAnExclusiveNamespace) {

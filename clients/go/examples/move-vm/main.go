@@ -39,8 +39,7 @@ func assignInstances(ctx context.Context, client *clustermap.Client, name, host 
 
 // fenceHost returns once no VM of host can write.
 func fenceHost(ctx context.Context, client *clustermap.Client, host string) error {
-	err := applyAndWait(ctx, client, clustermap.HostFence{Host: host}, clustermap.WaitForBarrierQuery{Host: []string{host}})
-	if err != nil {
+	if _, err := client.SubmitCommand(ctx, clustermap.HostFence{Host: host}, clustermap.GenerateRequestID()); err != nil {
 		return err
 	}
 	query := clustermap.GetFenceCoverageQuery{Scope: "host:" + host, Consistency: clustermap.Pointer("linearizable")}
@@ -50,6 +49,11 @@ func fenceHost(ctx context.Context, client *clustermap.Client, host string) erro
 	}
 	if !coverage.Covered {
 		return fmt.Errorf("the fence of %s may miss instances: %+v", host, *coverage)
+	}
+	// The coverage holds for its own epoch, which may be later than that of the fence.
+	barrier := clustermap.WaitForBarrierQuery{Epoch: coverage.Epoch, Host: []string{host}}
+	if _, err := client.WaitForBarrier(ctx, barrier); err != nil {
+		return err
 	}
 	fmt.Println("fenced instances:", coverage.FencedCount)
 	return nil
