@@ -258,10 +258,11 @@ def test_running_subscribers_learn_of_their_fences_during_a_hold(create_cluster,
         cluster.apply_command(
             {"type": "agent.add", "host": "compute", "public_key": host.agent.public_key, "rack": "north"}
         )
-        readers = {name: host.attach_client(name, instance_id="a", program=READER) for name in ("kept", "revoked")}
+        options = {"instance_id": "a", "program": READER}
+        readers = {name: host.attach_client(name, **options) for name in ("kept", "revoked")}
         for name, socket_path in [("attached", None), ("direct", cluster.directory / "absent.sock")]:
             host.grant_client(name)
-            readers[name] = host.start_reader(client_name=name, instance_id="a", program=READER, socket_path=socket_path)
+            readers[name] = host.start_reader(socket_path=socket_path, client_name=name, **options)
             readers[name].wait_for_status(is_stale=False)
         wait_until(lambda: cluster.members[0].get("/v1/agents").json["items"][0]["relay"] == "top", "the rack's relay")
         if cause == "pause":
