@@ -10,8 +10,9 @@
 
 namespace clustermap::store {
 
-// Copies a closed store durably. Its table files are immutable, so they become hard links.
-void copy_store(const std::filesystem::path& source, const std::filesystem::path& destination);
+// Copies a closed store durably. Its table files are immutable, so by default they become hard links.
+void copy_store(const std::filesystem::path& source, const std::filesystem::path& destination,
+                std::filesystem::copy_options table_file_options = std::filesystem::copy_options::create_hard_links);
 
 // Returns the last write of the journal in `member_directory` if it is all that the closed store lacks, and else null.
 // Throws as RocksTables does.
@@ -88,6 +89,8 @@ class DataDirectory {
   static constexpr std::string_view kDamagedPrefix = "damaged";
   static constexpr std::string_view kRetiredPrefix = "retired";
 
+  // An export leaves such a journal.
+  static bool is_disowned(const MemberJournal& journal);
   std::filesystem::path make_archive_path(std::string_view prefix) const;
   void check_store_exists() const;
   void check_store_owner(const std::filesystem::path& store_path) const;

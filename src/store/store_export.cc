@@ -46,6 +46,11 @@ std::optional<fs::path> find_changed_file(const fs::path& store_path, const Expo
   return std::nullopt;
 }
 
+void check_exported_files(const fs::path& store_path) {
+  if (const auto file = find_changed_file(store_path, read_store_location(store_path).permit()))
+    throw std::runtime_error(file->string() + " is missing or differs from the exported file; copy the export again");
+}
+
 std::vector<fs::path> list_foreign_files(const fs::path& store_path, const ExportPermit& permit) {
   std::set<fs::path> names{kLocationFileName};
   for (const pb::StoreLocation::File& file : permit.files()) names.insert(file.name());

@@ -15,6 +15,8 @@ void add_exported_files(const std::filesystem::path& store_path, ExportPermit& p
 // Returns a file of `permit` that is missing in `store_path`, or that has other contents.
 std::optional<std::filesystem::path> find_changed_file(const std::filesystem::path& store_path,
                                                        const ExportPermit& permit);
+// Throws std::runtime_error if the store is an export with such a file.
+void check_exported_files(const std::filesystem::path& store_path);
 // Those that `permit` does not list, such as the remains of a store over which the export was extracted.
 std::vector<std::filesystem::path> list_foreign_files(const std::filesystem::path& store_path,
                                                       const ExportPermit& permit);

@@ -1,8 +1,12 @@
 #include "store/store_location.h"
 
-#include "os/files.h"
+#include "os/file_identity.h"
 
 namespace clustermap::store {
+
+std::string read_identity_of_store(const std::filesystem::path& store_path) {
+  return os::read_file_identity(store_path / "IDENTITY");
+}
 
 pb::StoreLocation read_store_location(const std::filesystem::path& store_path) try {
   pb::StoreLocation location;

@@ -10,6 +10,8 @@ namespace clustermap::store {
 
 inline constexpr std::string_view kLocationFileName = "LOCATION";
 
+// Returns the inode number and the birth time of the file IDENTITY, or an empty string if the store is absent.
+std::string read_identity_of_store(const std::filesystem::path& store_path);
 // Returns an empty message if the file is absent, unreadable or malformed.
 pb::StoreLocation read_store_location(const std::filesystem::path& store_path);
 // Replaces the file atomically and durably.

@@ -1,12 +1,14 @@
 """A member votes only on its own store, and a permit works only where and as often as it was issued for."""
 
+import contextlib
 import shutil
 import subprocess
 
 import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
-from harness.power_loss import mount_loop_disk, requires_root
+from harness.power_loss import cut_power, mount_loop_disk, requires_root
+from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.replica_connection import create_daemons, list_daemon_ids, make_daemon_command, wait_for_warning
 
 
@@ -97,6 +99,46 @@ def test_members_move_onto_each_others_retired_stores(create_cluster, tmp_path):
             run_clustermapd("install", directory, archive=export_member(member, directory))
             set_directory(member, directory)
         assert list_daemon_ids(cluster.start()) == list(range(daemon_id + 1))
+
+
+@requires_release
+@requires_root
+def test_members_that_the_previous_release_has_moved_are_protected(create_cluster, tmp_path):
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=3)
+    first_directories = [member.directory for member in cluster.members]
+    for member in cluster.members[1:] * 2:
+        member.terminate()
+        cluster.start()
+    create_daemons(cluster, [0])
+    stop_members(cluster)
+    with contextlib.ExitStack() as stack:
+        disks = []
+        for member in cluster.members:
+            cluster.run_program("member", "export", "--config", member.config_file, tmp_path / f"export-{member.id}")
+            set_directory(member, tmp_path / f"machine-{member.id}")
+            disks.append(stack.enter_context(mount_loop_disk(member.directory, tmp_path / f"{member.id}.img")))
+            shutil.copytree(tmp_path / f"export-{member.id}", member.directory, dirs_exist_ok=True)
+        stack.callback(cluster.kill_nodes)
+        cluster.start()
+        stop_members(cluster)
+
+        own_directory = cluster.members[0].data_directory.rename(cluster.members[0].directory / "own")
+        shutil.copytree(cluster.members[1].data_directory, cluster.members[0].data_directory)
+        assert "belongs to member 2," in run_clustermapd("run", "--config", cluster.members[0].config_file, exit_code=1)
+        shutil.rmtree(cluster.members[0].data_directory)
+        own_directory.rename(cluster.members[0].data_directory)
+
+        for member in cluster.members:
+            member.start("clustermapd")
+        create_daemons(cluster, [1])
+        cut_power(cluster.members, disks)
+        assert list_daemon_ids(cluster.start()) == [0, 1]
+
+        stop_members(cluster)
+        for member, directory in zip(cluster.members, first_directories[1:] + first_directories[:1]):
+            run_clustermapd("install", directory, archive=export_member(member, directory))
+            set_directory(member, directory)
+        assert list_daemon_ids(cluster.start()) == [0, 1]
 
 
 def test_export_does_not_start_twice(create_cluster, tmp_path):
