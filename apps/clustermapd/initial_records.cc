@@ -6,6 +6,7 @@
 #include "net/ed25519.h"
 #include "net/event_loop.h"
 #include "protocol/generation_records.h"
+#include "records/epoch_proof.h"
 #include "sandbox/embedded_module.h"
 #include "sandbox/module_directory.h"
 
@@ -38,6 +39,7 @@ pb::WriteSet make_bootstrap_writes(const NodeConfig& config) {
   add_write(writes, kModuleCodeKey, sandbox::get_embedded_module().wasm);
   add_write(writes, kModuleHashKey, get_embedded_module_hash());
   add_generation_writes(writes, create_generation(net::get_unix_time_ms(), 0, net::generate_challenge()));
+  add_write(writes, kEpochProofKey, net::generate_challenge());
   add_write(writes, kCreatedWithPlacementV2Key, "1");
   add_write(writes, kRecordFormat6Key, "1");
   add_write(writes, map::make_token_key(config.admin_token_sha256), map::encode_record(token));

@@ -11,6 +11,7 @@
 #include "net/ed25519.h"
 #include "net/event_loop.h"
 #include "node.h"
+#include "records/epoch_proof.h"
 #include "restore/plan.h"
 #include "restore_check.h"
 #include "restore_inputs.h"
@@ -51,6 +52,8 @@ void convert_records(RecordSet& records) {
   apply_result(sandbox::rebuild_derived_records(records, sandbox::get_embedded_module()));
   // The source's module may misread the records of a cache, and knows no generation, so there is no rollback to it.
   records.delete_record(kPreviousCodeKey);
+  // Whoever has read a backup knows the previous key.
+  records.put_record(kEpochProofKey, net::generate_challenge());
   // A cache may have a larger map than its base's budget permits. The reserves then start at that size.
   const MapSize size{static_cast<int64_t>(records.get_record_count()), static_cast<int64_t>(records.get_byte_count())};
   records.put_record(kMapBudgetKey,

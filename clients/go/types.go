@@ -973,6 +973,7 @@ const (
 	FeatureLocationFences   Feature = "location_fences"
 	FeatureNamespaces       Feature = "namespaces"
 	FeatureInstanceKeys     Feature = "instance_keys"
+	FeatureEpochProofs      Feature = "epoch_proofs"
 )
 
 // Admit only subscribers and relays that have a feature, so that the map may use it. Fails while a daemon is up

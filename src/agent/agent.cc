@@ -54,6 +54,7 @@ class Agent final : Environment, client::SessionListener {
         dispatcher_(*this, options.host),
         group_(config, kPublishedSections,
                {.verifier = std::make_unique<feed::EpochVerifier>(RecordSet::Memory::kShared)}) {
+    const pb::MapPosition mark = state_directory_.get_cache().get_mark().proven_epoch.to_position();
     const feed::VerifiedEpochPtr cached_epoch = state_directory_.load_epoch();
     const std::filesystem::path socket_path =
         options.socket_path.empty() ? client::get_agent_socket_path(config.cluster_id) : options.socket_path;
@@ -68,7 +69,8 @@ class Agent final : Environment, client::SessionListener {
                      client::SessionOptions{.agent_host = options.host,
                                             .instance_id = encode_hex(net::generate_challenge().substr(0, 8)),
                                             .private_key = key.get_seed(),
-                                            .cached_epoch = cached_epoch},
+                                            .cached_epoch = cached_epoch,
+                                            .mark = mark},
                      static_cast<client::SessionListener&>(*this));
     group_.watch_descriptor(poller_.get_descriptor(), [this] { poller_.process_events(); });
     group_.watch_descriptor(termination_descriptor_.get(), [this] { is_stopping_ = true; });

@@ -88,7 +88,7 @@ void StateDirectory::run_writer(const std::stop_token& stop_token) {
 
 void StateDirectory::write_batch(const client::EpochBatch& batch) {
   cache_.store_batch(batch);
-  if (batch.last_epoch) cache_.try_raise_mark(batch.last_epoch->state.epoch, false);
+  if (batch.last_epoch) cache_.try_raise_mark(batch.last_epoch->state, false);
 }
 
 std::string StateDirectory::add_checksum(std::string_view contents) const {

@@ -21,11 +21,12 @@ enum class Feature : uint8_t {
   kPlacementV2,
   kLocationFences,
   kNamespaces,
-  kInstanceKeys
+  kInstanceKeys,
+  kEpochProofs  // The subscriber keeps and forwards the proof of each epoch, so no claim without one needs to count.
 };
-inline constexpr std::array<std::string_view, 8> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment",
+inline constexpr std::array<std::string_view, 9> kFeatureNames = {"acting_sets", "gradual_splits", "client_assignment",
                                                                   "tombstones",  "placement_v2",   "location_fences",
-                                                                  "namespaces",  "instance_keys"};
+                                                                  "namespaces",  "instance_keys",  "epoch_proofs"};
 
 using FeatureMask = uint64_t;
 inline constexpr FeatureMask kSupportedFeatures = (FeatureMask{1} << kFeatureNames.size()) - 1;

@@ -43,6 +43,7 @@ pb::MapPosition make_position(const EpochState& state) {
   position.set_generation(encode_generation(read_generation(state.records)));
   position.set_epoch(state.epoch);
   position.set_hash(state.hash);
+  position.set_proof(state.proof);
   position.set_sections(state.sections);
   state.records.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view) {
     position.set_highest_pool_id(map::parse_key_number(key));

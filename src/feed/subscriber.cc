@@ -333,8 +333,10 @@ void Subscriber::send_history_queries() {
 void Subscriber::send_confirmation_requests(TimePoint now, TimePoint due_time) {
   for (SubscriberLink* link : {feeding_.get(), standby_.get()}) {
     if (link == nullptr || get_next_request_time(*link, now) > due_time) continue;
-    effects_.emplace_back(
-        effect::SendRequest{link->get_id(), link->start_request(get_barrier_time(*link, now), get_held(), now)});
+    pb::SubscriberRequest request = link->start_request(get_barrier_time(*link, now), get_held(), now);
+    if (hello_.mark().epoch() > get_held().epoch)
+      *request.mutable_confirmation_request()->mutable_mark() = hello_.mark();
+    effects_.emplace_back(effect::SendRequest{link->get_id(), std::move(request)});
   }
 }
 

@@ -26,7 +26,8 @@ struct SubscriberContext {
 // on the input that was waiting. `now` never decreases.
 class Subscriber {
  public:
-  // `hello` has the cluster id, the identity, the instance id and the sections. `context` must outlive the subscriber.
+  // `hello` has the cluster id, the identity, the instance id, the sections and any mark. `context` must outlive the
+  // subscriber.
   Subscriber(SubscriberContext& context, pb::SubscriberHello hello, VerifiedEpochPtr cached_epoch, TimePoint now);
   Subscriber(const Subscriber&) = delete;
 

@@ -90,6 +90,7 @@ void Subscriber::send_hello(SubscriberLink& link, const pb::RelayEvent::Greeting
   link.start_hello(hello, greeting, get_held(), now);
   prepare_filtered_hello(link, greeting, hello);
   *hello.mutable_position() = make_position(get_held());
+  if (hello.mark().epoch() <= get_held().epoch) hello.clear_mark();
   effects_.emplace_back(
       effect::SendHello{link.get_id(), std::move(hello), greeting.is_restoring() ? greeting.generation() : ""});
 }

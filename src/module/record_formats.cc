@@ -1,5 +1,6 @@
 #include "module/record_formats.h"
 
+#include "base/features.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "module/errors.h"
@@ -18,9 +19,9 @@ Status check_formats(abi::MigrationHeader formats) {
   return make_error(kFailedPrecondition, "", abi::kNoRollbackMessage);
 }
 
-Result<std::optional<std::string>> convert_record([[maybe_unused]] abi::MigrationHeader formats,
-                                                  [[maybe_unused]] std::string_view key,
+Result<std::optional<std::string>> convert_record(abi::MigrationHeader formats, std::string_view key,
                                                   [[maybe_unused]] std::string_view value) {
+  if (formats.target_format < 6 && key == make_feature_key(Feature::kEpochProofs)) return std::optional(std::string());
 #ifdef CLUSTERMAP_NEXT
   // Unpacking drops the field that test.next_only adds.
   if (formats.target_format < 7 && key.starts_with(map::make_instance_blocklist_key("test.next_only", ""))) {

@@ -69,6 +69,7 @@ std::string encode_known_fields(const pb::EpochDelta& message) {
     writer.add_bytes(pb::EpochDelta::kOmittedDigestsFieldNumber, digest);
   }
   if (message.has_base_epoch()) writer.add_uint64(pb::EpochDelta::kBaseEpochFieldNumber, message.base_epoch());
+  if (!message.proof().empty()) writer.add_bytes(pb::EpochDelta::kProofFieldNumber, message.proof());
   return bytes;
 }
 
@@ -104,6 +105,9 @@ Delta::Delta(std::string bytes) : bytes_(std::move(bytes)) {
       case make_bytes_tag(pb::EpochDelta::kParentHashFieldNumber):
         parent_hash_ = locate_field(read_bytes(reader));
         break;
+      case make_bytes_tag(pb::EpochDelta::kProofFieldNumber):
+        proof_ = locate_field(read_bytes(reader));
+        break;
       case make_bytes_tag(pb::EpochDelta::kWritesFieldNumber):
         read_write(read_bytes(reader));
         break;
@@ -127,6 +131,7 @@ pb::EpochDelta Delta::to_message() const {
   if (base_epoch_) message.set_base_epoch(*base_epoch_);
   message.set_hash(std::string(get_hash()));
   message.set_parent_hash(std::string(get_parent_hash()));
+  message.set_proof(std::string(get_proof()));
   for (const auto& [key, value] : get_writes()) add_write(*message.mutable_writes(), key, value);
   for (size_t index = 0; index < kPublishedSectionCount && !get_omitted_digest(index).empty(); ++index) {
     message.add_omitted_digests(std::string(get_omitted_digest(index)));

@@ -56,6 +56,7 @@ class Delta {
   }
   std::string_view get_hash() const { return get_field(hash_); }
   std::string_view get_parent_hash() const { return get_field(parent_hash_); }
+  std::string_view get_proof() const { return get_field(proof_); }
   // Empty if there are no more than `index`.
   std::string_view get_omitted_digest(size_t index) const;
   // Never throws. The writes are valid for as long as this object is unchanged.
@@ -77,6 +78,7 @@ class Delta {
   std::optional<Field> interest_;
   Field hash_;
   Field parent_hash_;
+  Field proof_;
 };
 
 // Returns nullopt unless `payload` is a RelayEvent that has a `delta` and no other field.

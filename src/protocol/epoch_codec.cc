@@ -7,6 +7,7 @@
 #include "protocol/compression.h"
 #include "protocol/framing.h"
 #include "protocol/quarantine.h"
+#include "records/epoch_proof.h"
 
 namespace clustermap {
 namespace {
@@ -44,6 +45,7 @@ void set_digests(EpochState& state, const auto& get_omitted_digest) {
 // Returns the state that `header`, an EpochDelta or a SnapshotChunk, claims for `records`.
 EpochState make_state(const auto& header, SectionMask sections, RecordSet records, InterestPtr interest = {}) {
   EpochState state{header.epoch(), header.hash(), header.parent_hash(), sections, {}, std::move(records)};
+  state.proof = header.proof().substr(0, kEpochProofBytes);
   if (interest) state.sections = kFilteredSections;
   state.interest = std::move(interest);
   set_digests(state, [&](int index) {
@@ -115,6 +117,7 @@ Status derive_epoch(const EpochState& parent, const Delta& delta, EpochState& ne
   }
   next.hash = delta.get_hash();
   next.parent_hash = delta.get_parent_hash();
+  next.proof = delta.get_proof().substr(0, kEpochProofBytes);
   next.interest = parent.interest;
   if (const auto encoded = delta.get_interest(); encoded && delta.is_range()) {
     pb::Interest interest;
@@ -141,6 +144,7 @@ pb::EpochDelta filter_delta(const pb::EpochDelta& delta, const SectionDigests& d
   if (delta.has_base_epoch()) filtered.set_base_epoch(delta.base_epoch());
   filtered.set_hash(delta.hash());
   filtered.set_parent_hash(delta.parent_hash());
+  filtered.set_proof(delta.proof());
   for (const pb::Write& write : delta.writes()) {
     if (contains_key(sections, write.key())) *filtered.add_writes() = write;
   }
@@ -173,6 +177,7 @@ pb::SnapshotChunk SnapshotEncoder::encode_next_chunk() {
   chunk.set_epoch(state_.epoch);
   chunk.set_hash(state_.hash);
   chunk.set_parent_hash(state_.parent_hash);
+  chunk.set_proof(state_.proof);
   chunk.set_chunk_index(chunk_index_++);
   chunk.set_is_last(is_done_);
   SectionDigests omitted_digests = state_.digests;

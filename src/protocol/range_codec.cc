@@ -170,6 +170,7 @@ Result<Delta> decode_range(const EpochState& base, const pb::RangeDelta& range, 
   header.set_epoch(range.epoch());
   header.set_hash(range.hash());
   header.set_parent_hash(range.parent_hash());
+  header.set_proof(range.proof());
   header.add_omitted_digests(range.omitted_digest());
   if (interest.get_id() != base.interest->get_id()) *header.mutable_interest() = encode_interest(interest);
   DeltaBuilder builder(base.records, header.SerializeAsString());

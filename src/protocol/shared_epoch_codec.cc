@@ -11,7 +11,9 @@ Result<EpochState> SharedEpochDecoder::open_epoch(const pb::SharedEpoch& message
     if (!reader) return reader.error();
     reader_ = *std::move(reader);
   }
-  return reader_->open_epoch(message.roots());
+  Result<EpochState> state = reader_->open_epoch(message.roots());
+  if (state) state->proof = message.proof();
+  return state;
 }
 
 }  // namespace clustermap

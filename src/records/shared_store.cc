@@ -8,6 +8,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "records/epoch_proof.h"
 #include "records/memory_file.h"
 
 namespace clustermap {
@@ -29,6 +30,13 @@ struct EpochRoots {
   std::array<RecordSet::SectionRoot, kSectionCount> sections;
 };
 using EpochWords = std::array<uint64_t, sizeof(EpochRoots) / sizeof(uint64_t)>;
+
+// Beside EpochRoots, whose size the readers of earlier releases check.
+struct EpochProof {
+  uint32_t size;
+  std::array<char, kEpochProofBytes> bytes;
+};
+using ProofWords = std::array<uint64_t, sizeof(EpochProof) / sizeof(uint64_t)>;
 
 struct SegmentLayout {
   uint64_t id;
@@ -52,6 +60,8 @@ struct StoreHeader {
   std::array<SegmentLayout, kSectionCount> segments;  // Constant.
   // Cover every epoch that has been published. A writer of release 0.2 leaves them 0, which means the capacity.
   alignas(64) std::array<std::atomic<uint64_t>, kSectionCount> accessible_sizes;
+  // Of `epochs`. A writer of release 0.6 leaves them 0.
+  alignas(64) std::array<std::array<std::atomic<uint64_t>, std::tuple_size_v<ProofWords>>, 2> proofs;
 };
 static_assert(sizeof(StoreHeader) <= kHeaderBytes && std::atomic<uint64_t>::is_always_lock_free);
 
@@ -149,6 +159,9 @@ std::string StoreWriter::encode_roots() const {
 
 void StoreWriter::write_epoch(StoreHeader& header) const {
   const auto words = std::bit_cast<EpochWords>(make_roots(state_, state_.records.roots_));
+  EpochProof proof{};
+  proof.size = state_.proof.copy(proof.bytes.data(), proof.bytes.size());
+  const auto proof_words = std::bit_cast<ProofWords>(proof);
   const uint64_t sequence = header.sequence.load(std::memory_order_relaxed) + 1;
   for (size_t index = 0; index < kSectionCount; ++index) {
     const Segment* segment = state_.records.get_segment(index);
@@ -160,6 +173,9 @@ void StoreWriter::write_epoch(StoreHeader& header) const {
   std::atomic_thread_fence(std::memory_order_release);
   for (size_t index = 0; index < words.size(); ++index) {
     header.epochs[sequence % 2][index].store(words[index], std::memory_order_relaxed);
+  }
+  for (size_t index = 0; index < proof_words.size(); ++index) {
+    header.proofs[sequence % 2][index].store(proof_words[index], std::memory_order_relaxed);
   }
   header.sequence.store(sequence, std::memory_order_release);
   header.epoch.store(state_.epoch, std::memory_order_release);
@@ -240,13 +256,19 @@ bool StoreReader::is_writer_failing() const { return header_->is_writer_failing;
 
 uint64_t StoreReader::read_newest_epoch(EpochState& state) const {
   EpochWords words;
+  ProofWords proof_words;
   for (uint64_t sequence = get_sequence();;) {
     for (size_t index = 0; index < words.size(); ++index) {
       words[index] = header_->epochs[sequence % 2][index].load(std::memory_order_relaxed);
     }
+    for (size_t index = 0; index < proof_words.size(); ++index) {
+      proof_words[index] = header_->proofs[sequence % 2][index].load(std::memory_order_relaxed);
+    }
     std::atomic_thread_fence(std::memory_order_acquire);
     if (const uint64_t copied_sequence = std::exchange(sequence, get_sequence()); copied_sequence != sequence) continue;
     decode_roots(words.data(), state);
+    const auto proof = std::bit_cast<EpochProof>(proof_words);
+    state.proof.assign(proof.bytes.data(), std::min<size_t>(proof.size, kEpochProofBytes));
     return sequence;
   }
 }

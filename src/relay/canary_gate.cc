@@ -90,6 +90,7 @@ std::optional<pb::EpochDelta> CanaryGate::merge_gap(const Gap& gap, const Record
   delta.set_epoch(state_.epoch);
   delta.set_hash(state_.hash);
   delta.set_parent_hash(state_.parent_hash);
+  delta.set_proof(state_.proof);
   size_t byte_count = 0;
   for (const std::string& key : gap.keys) {
     const std::optional<std::string_view> value = state_.records.find_record(key);

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/features.h"
 #include "base/generation.h"
+#include "records/epoch_proof.h"
 
 namespace clustermap::replica {
 namespace {
@@ -39,7 +41,9 @@ bool ClaimJudge::is_overruled(const pb::EpochClaim& claim) const {
 }
 
 bool ClaimJudge::is_unattributable(const pb::EpochClaim& claim) const {
-  return claim.is_generation_assumed() && !context_.core.may_hide_rollback();
+  if (!claim.proof().empty()) return false;
+  return claim.needs_proof() || is_feature_required(get_store().get_sealed_state().records, Feature::kEpochProofs) ||
+         (claim.is_generation_assumed() && !context_.core.may_hide_rollback());
 }
 
 void ClaimJudge::remove_claims(const std::function<bool(const Claim&)>& predicate) {
@@ -50,7 +54,9 @@ void ClaimJudge::remove_claims(const std::function<bool(const Claim&)>& predicat
   });
 }
 
-ClaimJudge::Claim* ClaimJudge::try_add_claim(const pb::EpochClaim& message) {
+ClaimJudge::Claim* ClaimJudge::try_add_claim(pb::EpochClaim message) {
+  if (!is_valid_epoch_proof(get_store().get_sealed_state().records, message.epoch(), message.hash(), message.proof()))
+    message.clear_proof();
   if (is_overruled(message) || is_unattributable(message) || claims_.contains(message.subscriber())) return nullptr;
   if (claims_.size() >= kMaxClaimCount) {
     const auto get_rank = [](const auto& entry) {

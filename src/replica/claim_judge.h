@@ -55,12 +55,14 @@ class ClaimJudge {
   const store::StateStore& get_store() const { return context_.sequencer.get_store(); }
   std::string get_generation() const;
   bool is_overruled(const pb::EpochClaim& claim) const;
-  // A subscriber that names no generation may hold the cache of an earlier cluster with the same id. Its claim counts
-  // only on a member whose own rollback would explain it.
+  // A claim with a proof is true, whoever makes it. Without one, it counts only from a listed daemon, agent or relay,
+  // and only until the map requires the feature `epoch_proofs`. If that subscriber names no generation, it may hold the
+  // cache of an earlier cluster with the same id, so its claim counts only on a member whose own rollback would explain
+  // it. `claim` has no proof or a valid one.
   bool is_unattributable(const pb::EpochClaim& claim) const;
   // Returns null if the claim does not count, if its subscriber has a claim, or if kMaxClaimCount claims have at least
   // this epoch.
-  Claim* try_add_claim(const pb::EpochClaim& message);
+  Claim* try_add_claim(pb::EpochClaim message);
   void remove_claims(const std::function<bool(const Claim&)>& predicate);
   // An empty `hash` stands for an epoch that is trimmed, whose claims cannot be judged.
   void compare_epoch(EpochNumber epoch, const std::string& hash);

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include "base/generation.h"
+#include "map/keys.h"
 #include "protocol/epoch_codec.h"
 #include "protocol/framing.h"
 #include "protocol/map_budget.h"
 #include "protocol/preparation_record.h"
+#include "records/epoch_proof.h"
 #include "records/sha256.h"
 #include "sandbox/budget_check.h"
 #include "sandbox/preparation.h"
@@ -23,6 +25,8 @@ constexpr size_t kResultBytes = 2 << 20;
 constexpr uint32_t kCheckpointRecordFormat = 4;
 // The activation of a module with this record format or a later one gives the map a generation, unless it has one.
 constexpr uint32_t kGenerationRecordFormat = 5;
+// Likewise for the key of the epochs' proofs.
+constexpr uint32_t kEpochProofRecordFormat = 6;
 
 // Runs steps of modules on an overlay of the records, until one fails.
 class StepRunner {
@@ -153,6 +157,16 @@ Generation derive_generation(const pb::Invocation& invocation) {
                            to_view(compute_sha256({position, command.request_id(), command.credential()})));
 }
 
+// Every member must compute the same key, so its secrecy is that of the hashes of all tokens, which no subscriber gets.
+std::string derive_epoch_proof_key(const RecordView& records, const pb::Invocation& invocation) {
+  Digest key = compute_sha256({kEpochProofKey, invocation.command().request_id(), invocation.command().credential()});
+  for (auto token_key = records.seek_key(map::kTokenPrefix, map::kTokenPrefix); token_key;
+       token_key = records.seek_key(map::kTokenPrefix, std::string(*token_key) + '\0')) {
+    key = compute_sha256({to_view(key), *token_key});
+  }
+  return std::string(to_view(key));
+}
+
 }  // namespace
 
 Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records, const pb::Invocation& invocation,
@@ -210,6 +224,8 @@ Outcome activate_module(ModuleCache& modules, const SpeculativeRecords& records,
     const std::string generation = encode_generation(derive_generation(invocation));
     for (const std::string_view key : kGenerationKeys) writes.entries[std::string(key)].value = generation;
   }
+  if (module.get_record_format() >= kEpochProofRecordFormat && !records.find_record(kEpochProofKey))
+    writes.entries[std::string(kEpochProofKey)].value = derive_epoch_proof_key(records, invocation);
   writes.entries[std::string(kMapBudgetKey)].value =
       encode_map_budget(decode_map_budget(records.find_record(kMapBudgetKey)), runner.get_records().get_size());
   Outcome result = runner.take_result();

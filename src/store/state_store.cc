@@ -6,6 +6,7 @@
 #include "base/generation.h"
 #include "base/record_format.h"
 #include "protocol/quarantine.h"
+#include "records/epoch_proof.h"
 #include "store/rewind.h"
 
 namespace clustermap::store {
@@ -42,6 +43,7 @@ void StateStore::load_sealed_records() {
                                      return true;
                                    });
   sealed_.digests = get_published_digests(sealed_.records);
+  sealed_.proof = compute_epoch_proof(sealed_.records, sealed_.epoch, sealed_.hash);
   if (sealed_.epoch > 0 && (compute_epoch_hash(sealed_.epoch, sealed_.digests) != sealed_.hash ||
                             to_view(sealed_.records.get_section_digest(Section::kSystem)) != state_.system_digest())) {
     throw CorruptionError(fmt::format("the stored records do not match the hash of epoch {}", sealed_.epoch));
@@ -80,6 +82,8 @@ pb::StateUpdate StateStore::seal_writes() {
     };
     set_epoch_fields(state_);
     set_epoch_fields(delta);
+    sealed_.proof = compute_epoch_proof(sealed_.records, sealed_.epoch, sealed_.hash);
+    delta.set_proof(sealed_.proof);
     pb::StoredEpoch stored;
     auto encoded = try_serialize_epoch(delta);
     if (encoded) stored.mutable_delta()->swap(*encoded);
@@ -177,6 +181,7 @@ void StateStore::install_snapshot(StateSnapshot snapshot) {
   clear_unsealed_writes();
   state_ = std::move(snapshot.state);
   sealed_ = std::move(snapshot.sealed);
+  sealed_.proof = compute_epoch_proof(sealed_.records, sealed_.epoch, sealed_.hash);
   next_sampled_key_.reset();
   installed_records_.replace_records(sealed_.records);
   install_writes(snapshot.unsealed_writes);

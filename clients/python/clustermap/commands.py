@@ -472,6 +472,7 @@ Feature = Literal[
     "location_fences",
     "namespaces",
     "instance_keys",
+    "epoch_proofs",
 ]
 
 

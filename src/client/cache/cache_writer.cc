@@ -70,10 +70,10 @@ void CacheWriter::store_revocations(const pb::Revocations& revocations) {
   wait_for_writes();
 }
 
-bool CacheWriter::try_raise_mark(EpochNumber epoch, bool is_stale) {
+bool CacheWriter::try_raise_mark(const EpochState& state, bool is_stale) {
   // After a crash, a cached map below the mark is withheld.
   wait_for_writes();
-  return cache_.try_raise_mark(epoch, is_stale);
+  return cache_.try_raise_mark(state, is_stale);
 }
 
 bool CacheWriter::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed) {

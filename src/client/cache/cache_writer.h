@@ -23,7 +23,7 @@ class CacheWriter {
   void store_epoch(VerifiedEpochPtr epoch);
   void store_permitted_sections(SectionMask sections);
   void store_revocations(const pb::Revocations& revocations);
-  bool try_raise_mark(EpochNumber epoch, bool is_stale);
+  bool try_raise_mark(const EpochState& state, bool is_stale);
   bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
   void confirm_mark() { cache_.confirm_mark(); }
 

@@ -32,11 +32,13 @@ struct FileContents {
   uint64_t copy_id = 0;  // 0 in a closed file.
   Digest writer_boot_id_hash{};
   uint64_t was_confirmed = 0;  // The files of release 0.5 end before it.
+  ProvenEpoch proven_epoch{};  // Those of release 0.6 end before it.
 };
 
 struct CopyContents {
   Record record;
   uint64_t copy_id = 0;
+  ProvenEpoch proven_epoch{};  // A copy of release 0.6 has the text of a path here, which exceeds every epoch.
 };
 
 Digest compute_checksum(const Record& record) {
@@ -75,6 +77,23 @@ bool is_disk_full(const std::system_error& error) {
 }
 
 }  // namespace
+
+ProvenEpoch ProvenEpoch::from_state(const EpochState& state) {
+  if (state.proof.empty()) return {};
+  ProvenEpoch proven{.epoch = state.epoch};
+  state.hash.copy(proven.hash.data(), proven.hash.size());
+  state.proof.copy(proven.proof.data(), proven.proof.size());
+  return proven;
+}
+
+pb::MapPosition ProvenEpoch::to_position() const {
+  pb::MapPosition position;
+  if (epoch == 0) return position;
+  position.set_epoch(epoch);
+  position.set_hash(hash.data(), hash.size());
+  position.set_proof(proof.data(), proof.size());
+  return position;
+}
 
 EpochNumber read_high_water_mark(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) return 0;
@@ -148,6 +167,9 @@ void HighWaterMark::load_mark(const std::string& contents) {
     if (has_copy && copy.record.epoch > mark_.epoch) mark_ = {copy.record.epoch, Mark::Kind::kLowerBound};
   }
   mark_.was_confirmed = file.was_confirmed == 1;
+  for (const ProvenEpoch& proven : {file.proven_epoch, has_copy ? copy.proven_epoch : ProvenEpoch()}) {
+    if (proven.epoch <= mark_.epoch && proven.epoch > mark_.proven_epoch.epoch) mark_.proven_epoch = proven;
+  }
 }
 
 // The previous process's record must not prove anything once the application sees a later epoch.
@@ -164,7 +186,7 @@ void HighWaterMark::take_over_file() {
 
 void HighWaterMark::set_mark(Mark mark) {
   mark_ = mark;
-  const CopyContents copy{encode_mark(mark, boot_id_hash_), copy_id_};
+  const CopyContents copy{encode_mark(mark, boot_id_hash_), copy_id_, mark.proven_epoch};
   if (copy_) copy_->replace_contents(as_bytes(std::span(&copy, 1)));
   const std::lock_guard lock(mutex_);
   unwritten_mark_ = mark;
@@ -194,7 +216,7 @@ std::string HighWaterMark::get_error() const {
 
 void HighWaterMark::write_file(Mark mark, uint64_t copy_id) const {
   const FileContents contents{encode_mark(mark, copy_id == 0 ? kClosedExactState : boot_id_hash_), copy_id,
-                              boot_id_hash_, mark.was_confirmed ? 1U : 0U};
+                              boot_id_hash_, mark.was_confirmed ? 1U : 0U, mark.proven_epoch};
   file_->check_result(os::write_within_limit(file_->get_descriptor(), &contents, sizeof(contents), 0), "cannot write ");
 }
 

@@ -7,9 +7,26 @@
 #include "client/cache/mark_copy.h"
 #include "os/close_on_fork.h"
 #include "os/files.h"
-#include "records/sha256.h"
+#include "protocol/generation.pb.h"
+#include "records/epoch_proof.h"
+#include "records/epoch_state.h"
 
 namespace clustermap::client {
+
+// An epoch with its hash and its proof, which let a subscriber without that map expose a rollback of the members.
+struct ProvenEpoch {
+  // Returns the default value if `state` has no proof.
+  static ProvenEpoch from_state(const EpochState& state);
+  // Empty for the default value.
+  pb::MapPosition to_position() const;
+
+  EpochNumber epoch = 0;
+  Digest hash{};
+  std::array<char, kEpochProofBytes> proof{};
+  uint32_t padding = 0;
+
+  bool operator==(const ProvenEpoch&) const = default;
+};
 
 // What is known about the highest epoch that the processes of one cache have shown to the application.
 struct Mark {
@@ -24,6 +41,7 @@ struct Mark {
   // One of those processes held a map that a quorum had confirmed since its start. Until then, the mark may be below
   // that of an earlier cache which this one has replaced.
   bool was_confirmed = false;
+  ProvenEpoch proven_epoch{};  // The highest one that is known, which is at most `epoch`.
 
   bool operator==(const Mark&) const = default;
 };

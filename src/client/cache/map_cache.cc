@@ -198,10 +198,11 @@ void MapCache::write_epochs(EpochNumber first_epoch, std::string_view delta_fram
   }
 }
 
-bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale) {
+bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale, const ProvenEpoch& proven_epoch) {
   const Mark mark = get_mark();
   if (epoch < mark.epoch || (is_stale && mark.kind != Mark::Kind::kExact)) return false;
-  mark_.set_mark({epoch, Mark::Kind::kExact, mark.was_confirmed});
+  mark_.set_mark(
+      {epoch, Mark::Kind::kExact, mark.was_confirmed, proven_epoch.epoch > 0 ? proven_epoch : mark.proven_epoch});
   return true;
 }
 
@@ -210,12 +211,13 @@ bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool wa
   const bool is_covered =
       mark.kind == Mark::Kind::kExact || (mark.kind == Mark::Kind::kDeferredToAgent && was_confirmed);
   if (epoch < mark.epoch || (is_stale && !is_covered)) return false;
-  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent, mark.was_confirmed});
+  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent, mark.was_confirmed, mark.proven_epoch});
   return true;
 }
 
 void MapCache::confirm_mark() {
-  if (const Mark mark = get_mark(); !mark.was_confirmed) mark_.set_mark({mark.epoch, mark.kind, true});
+  if (const Mark mark = get_mark(); !mark.was_confirmed)
+    mark_.set_mark({mark.epoch, mark.kind, true, mark.proven_epoch});
 }
 
 std::string MapCache::get_error() const {

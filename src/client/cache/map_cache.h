@@ -57,7 +57,10 @@ class MapCache {
   void store_batch(const EpochBatch& batch);
   // Raises the high-water mark to `epoch`, before the application sees it. Returns false if an earlier process saw a
   // higher epoch, or if that is unknown and `epoch` is stale.
-  bool try_raise_mark(EpochNumber epoch, bool is_stale);
+  bool try_raise_mark(EpochNumber epoch, bool is_stale, const ProvenEpoch& proven_epoch = {});
+  bool try_raise_mark(const EpochState& state, bool is_stale) {
+    return try_raise_mark(state.epoch, is_stale, ProvenEpoch::from_state(state));
+  }
   // The same before the application follows an agent that holds `epoch`. The mark is then deferred until it is raised.
   // An agent's cache lags what it has published, so after such a deferral only an agent that `was_confirmed` since its
   // own start is trusted.

@@ -85,7 +85,7 @@ Subscription::Subscription(const ClientConfig& config, SubscriptionOptions optio
 
 Subscription::~Subscription() {
   try {
-    if (cache_ && is_following_store_) cache_->try_raise_mark(get_map().get_epoch(), false);
+    if (cache_ && is_following_store_) cache_->try_raise_mark(get_map().get_state().contents, false);
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the mark stays deferred to the agent.
   }
 }
@@ -151,7 +151,7 @@ void Subscription::set_state(SourceState state) {
   is_mark_reliable_ = is_mark_reliable();
   source_.detach_reader();
   source_.set_confirmation_time(feed::kNeverConfirmed);
-  if (cache_) cache_->try_raise_mark(get_map().get_epoch(), false);
+  if (cache_) cache_->try_raise_mark(get_map().get_state().contents, false);
   is_following_store_ = false;
 }
 

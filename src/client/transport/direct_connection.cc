@@ -15,16 +15,18 @@ DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const Clie
       daemon_id_(options.daemon_id),
       indexer_(held_map, {}, trial_program),
       group_(config, sections, {.fixed_relays = options.fixed_relays}),
-      session_(group_,
-               {.daemon_id = options.daemon_id,
-                .client_name = options.client_name,
-                .instance_id = options.instance_id,
-                .private_key = options.private_key,
-                .cached_epoch = load_first_epoch(sections),
-                .source_address = options.source_address,
-                .follows_permitted_sections = requests_all_sections_,
-                .client_host = options.daemon_id ? "" : read_agent_host(options.agent_socket.value_or(""))},
-               *this),
+      session_(
+          group_,
+          {.daemon_id = options.daemon_id,
+           .client_name = options.client_name,
+           .instance_id = options.instance_id,
+           .private_key = options.private_key,
+           .cached_epoch = load_first_epoch(sections),
+           .source_address = options.source_address,
+           .follows_permitted_sections = requests_all_sections_,
+           .client_host = options.daemon_id ? "" : read_agent_host(options.agent_socket.value_or("")),
+           .mark = cache != nullptr ? cache->get_cache().get_mark().proven_epoch.to_position() : pb::MapPosition()},
+          *this),
       reads_(
           poller, group_.get_descriptor(), [this] { return group_.process_events({}) > 0; },
           std::bind_front(&Owner::check_idleness, &owner)) {
@@ -58,7 +60,8 @@ bool DirectConnection::try_release_map(EpochNumber published_epoch, feed::TimePo
   // A relay reuses its snapshots, so one may predate this client's own grant.
   if (published_epoch == 0 && epoch != first_epoch_ && !session_.has_caught_up()) return false;
   // An earlier process may have seen any epoch that was acknowledged before this one started.
-  return cache_ == nullptr || cache_->try_raise_mark(epoch, get_confirmation_time() < start_time);
+  return cache_ == nullptr ||
+         cache_->try_raise_mark(get_map().get_state().contents, get_confirmation_time() < start_time);
 }
 
 void DirectConnection::report_agent_error(const std::string& message) {

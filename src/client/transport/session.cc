@@ -31,6 +31,7 @@ pb::SubscriberHello make_hello(const SessionGroup::State& group, const SessionOp
   hello.set_sections(group.sections);
   hello.set_follows_permitted_sections(options.follows_permitted_sections);
   hello.set_instance_id(options.instance_id);
+  if (options.mark.epoch() > 0) *hello.mutable_mark() = options.mark;
   if (options.daemon_id) {
     hello.set_daemon_id(*options.daemon_id);
   } else if (!options.agent_host.empty()) {

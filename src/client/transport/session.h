@@ -23,6 +23,7 @@ struct SessionOptions {
   std::string source_address{};             // The local IP address to bind; empty lets the kernel choose.
   bool follows_permitted_sections = false;  // See SubscriberHello.
   std::string client_host{};                // Likewise.
+  pb::MapPosition mark{};                   // Likewise.
 };
 
 // A listener may call its session, but must not destroy any session of the group. During a call, the session's getters

@@ -9,6 +9,7 @@
 #include "map/access.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "records/epoch_proof.h"
 
 namespace clustermap::feed {
 namespace {
@@ -22,6 +23,7 @@ constexpr int kMaxForwarderCount = 8;
 
 std::string format_subscriber(const Identity& identity) {
   if (identity.is_daemon()) return fmt::format("daemon:{}", identity.daemon_id);
+  if (identity.kind == Kind::kClient) return "client:" + identity.name;
   return fmt::format("{}:{}", identity.kind == Kind::kAgent ? "agent" : "relay", identity.name);
 }
 
@@ -35,6 +37,28 @@ bool is_listed(const RecordReader& records, const pb::EpochClaim& claim) {
   return subscriber == format_subscriber({.kind = Kind::kDaemon, .daemon_id = daemon_id}) &&
          map::is_daemon_key(records, daemon_id, claim.public_key());
 }
+
+bool has_valid_subscriber(const pb::EpochClaim& claim) {
+  const std::string_view subscriber = claim.subscriber();
+  const size_t separator = subscriber.find(':');
+  return separator != std::string_view::npos && map::is_valid_name(subscriber.substr(0, separator)) &&
+         map::is_valid_name(subscriber.substr(separator + 1));
+}
+
+pb::EpochClaim make_claim(const Identity& identity, const pb::MapPosition& position, bool needs_proof) {
+  pb::EpochClaim claim;
+  claim.set_subscriber(format_subscriber(identity));
+  if (identity.kind != Kind::kRelay) claim.set_public_key(identity.public_key);
+  claim.set_epoch(position.epoch());
+  claim.set_hash(position.hash());
+  claim.set_proof(position.proof());
+  claim.set_needs_proof(needs_proof);
+  claim.set_is_generation_assumed(position.is_generation_assumed());
+  return claim;
+}
+
+// A relay cannot check a proof, so any number of clients must not displace the claim of one daemon.
+auto get_rank(const pb::EpochClaim& claim) { return std::pair(!claim.needs_proof(), claim.epoch()); }
 
 bool is_booted_process(const RecordReader& records, const Identity& identity) {
   if (!identity.is_daemon() || identity.instance_id.empty()) return false;
@@ -68,20 +92,20 @@ pb::MapPosition ClaimCollector::get_hello_position(const Identity& identity, con
   return position;
 }
 
-bool ClaimCollector::is_claim(const Identity& identity, const pb::MapPosition& position) const {
-  return identity.kind != Kind::kClient && !position.generation().empty() &&
-         !is_verified(position.epoch(), position.hash());
+bool ClaimCollector::is_claim(const pb::MapPosition& position) const {
+  return !position.generation().empty() && !is_verified(position.epoch(), position.hash());
 }
 
-void ClaimCollector::add_position(const Identity& identity, const pb::MapPosition& position) {
-  if (!is_claim(identity, position) || position.generation() != get_generation()) return;
-  pb::EpochClaim claim;
-  claim.set_subscriber(format_subscriber(identity));
-  if (identity.kind != Kind::kRelay) claim.set_public_key(identity.public_key);
-  claim.set_epoch(position.epoch());
-  claim.set_hash(position.hash());
-  claim.set_is_generation_assumed(position.is_generation_assumed());
-  if (claim.is_generation_assumed() && claim.epoch() > history_.get_newest_epoch())
+void ClaimCollector::add_mark(const Identity& identity, const pb::MapPosition& mark) {
+  if (!mark.proof().empty()) add_claim(make_claim(identity, mark, /*needs_proof=*/true));
+}
+
+void ClaimCollector::add_position(const Identity& identity, const pb::MapPosition& position, bool is_authorized) {
+  const bool needs_proof = !is_authorized || identity.kind == Kind::kClient;
+  if ((needs_proof && position.proof().empty()) || !is_claim(position) || position.generation() != get_generation())
+    return;
+  pb::EpochClaim claim = make_claim(identity, position, needs_proof);
+  if (!needs_proof && claim.is_generation_assumed() && claim.epoch() > history_.get_newest_epoch())
     assumed_claims_[claim.subscriber()] = claim;
   add_claim(std::move(claim));
 }
@@ -105,24 +129,28 @@ void ClaimCollector::add_report(const Identity& relay, const pb::ClaimReport& re
     return;
   }
   for (pb::EpochClaim claim : report.claims()) {
-    if (!has_valid_forwarders(claim) || !is_listed(context_.get_records(), claim)) continue;
+    if (!has_valid_forwarders(claim) || (!claim.needs_proof() && !is_listed(context_.get_records(), claim))) continue;
     claim.add_forwarders(format_subscriber(relay));
     add_claim(std::move(claim));
   }
 }
 
 void ClaimCollector::add_claim(pb::EpochClaim claim) {
-  if (claim.hash().size() > sizeof(Digest) || is_verified(claim.epoch(), claim.hash())) return;
+  if (claim.hash().size() > sizeof(Digest) || claim.proof().size() > kEpochProofBytes) return;
+  if (claim.needs_proof()) claim.clear_public_key();
+  if ((claim.needs_proof() && !has_valid_subscriber(claim)) || is_verified(claim.epoch(), claim.hash())) return;
   if (std::string generation = get_generation(); report_.claims().empty() || report_.generation() != generation) {
     report_.Clear();
     report_.set_generation(std::move(generation));
     report_time_ = context_.host.get_time() + kReportDelay;
   }
   auto& claims = *report_.mutable_claims();
-  auto replaced = std::ranges::find(claims, claim.subscriber(), &pb::EpochClaim::subscriber);
+  auto replaced = std::ranges::find_if(claims, [&](const pb::EpochClaim& other) {
+    return other.subscriber() == claim.subscriber() && other.needs_proof() == claim.needs_proof();
+  });
   if (replaced == claims.end() && claims.size() < kMaxReportedClaims) return claims.Add(std::move(claim));
-  if (replaced == claims.end()) replaced = std::ranges::min_element(claims, {}, &pb::EpochClaim::epoch);
-  if (replaced->epoch() < claim.epoch()) *replaced = std::move(claim);
+  if (replaced == claims.end()) replaced = std::ranges::min_element(claims, {}, get_rank);
+  if (get_rank(*replaced) < get_rank(claim)) *replaced = std::move(claim);
 }
 
 void ClaimCollector::report_claims(TimePoint now) {

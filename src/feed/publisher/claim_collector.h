@@ -20,11 +20,14 @@ class ClaimCollector {
   // A program of release 0.5 names no generation, so its position gets the publisher's. That is an assumption, unless
   // the map records a boot of the process that sends `hello`.
   pb::MapPosition get_hello_position(const Identity& identity, const pb::SubscriberHello& hello) const;
-  // False for a client, which must not be able to stop the cluster, and for an epoch that the history has.
-  bool is_claim(const Identity& identity, const pb::MapPosition& position) const;
-  // `identity` must be authorized. Does nothing unless is_claim(), or for another generation than the publisher's.
-  void add_position(const Identity& identity, const pb::MapPosition& position);
-  // Drops the claims of subscribers that the publisher's map does not list, because `relay` may be stale.
+  // False for an epoch that the history has.
+  bool is_claim(const pb::MapPosition& position) const;
+  // Does nothing unless is_claim(), or for another generation than the publisher's. Only an authorized daemon, agent or
+  // relay may stop the cluster without a proof.
+  void add_position(const Identity& identity, const pb::MapPosition& position, bool is_authorized = true);
+  // A high-water mark names no generation, but its proof is valid in only one.
+  void add_mark(const Identity& identity, const pb::MapPosition& mark);
+  // Drops the claims that need no proof if the publisher's map does not list their subscribers: `relay` may be stale.
   void add_report(const Identity& relay, const pb::ClaimReport& report);
   // Sends the report if it is due.
   void report_claims(TimePoint now);

@@ -147,6 +147,7 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
   if (!hello) return hello.error();
   if (is_restoring_) return record_hello_position(downstream, *hello);
   record_position(downstream, claims_.get_hello_position(downstream.identity, *hello));
+  claims_.add_mark(downstream.identity, hello->mark());
   downstream.phase = Phase::kAuthorizing;
   downstream.hello_time = downstream.confirmation_request_time = context_.host.get_time();
   downstream.nonce = hello->nonce();
@@ -166,8 +167,8 @@ Status Publisher::handle_hello(Downstream& downstream, const pb::SubscriberReque
 }
 
 void Publisher::record_position(const Downstream& downstream, const pb::MapPosition& position) {
-  if (claims_.is_claim(downstream.identity, position) && authorize_downstream(downstream))
-    claims_.add_position(downstream.identity, position);
+  if (claims_.is_claim(position))
+    claims_.add_position(downstream.identity, position, static_cast<bool>(authorize_downstream(downstream)));
 }
 
 void Publisher::finish_admission(DownstreamId id) {
@@ -255,6 +256,7 @@ void Publisher::accept_request(Downstream& downstream) {
 Status Publisher::request_confirmation(Downstream& downstream, const pb::ConfirmationRequest& request) {
   const TimePoint now = context_.host.get_time();
   if (request.has_position()) record_position(downstream, request.position());
+  if (request.has_mark()) claims_.add_mark(downstream.identity, request.mark());
   if (downstream.clock.has_reading())
     downstream.clock.add_reading(request.nonce(), decode_clock_reading(request.min_relay_clock_ns()), now);
   if (!request.barrier()) {

@@ -126,6 +126,7 @@ Frame RangeSource::take_range(Downstream& downstream) {
   range.set_epoch(state.epoch);
   range.set_hash(state.hash);
   range.set_parent_hash(state.parent_hash);
+  range.set_proof(state.proof);
   range.set_interest_id(filter.interest->get_id());
   range.set_common_changes(get_common_changes(downstream.sent_epoch));
   if (filter.needs_all_client_records) {

@@ -75,13 +75,14 @@ void Feed::send_event(const pb::ReplicaEvent& event) {
 std::optional<Feed::SharedState> Feed::share_published_state() {
   if (!position_.maps_store()) return std::nullopt;
   store_.publish_epoch(node_.get_published_state(stage_));
-  return SharedState{store_.get_generation(), store_.encode_roots()};
+  return SharedState{store_.get_generation(), store_.encode_roots(), store_.get_state().proof};
 }
 
 void Feed::send_shared_state(const SharedState& state, bool is_snapshot) {
   pb::ReplicaEvent event;
   pb::SharedEpoch& message = is_snapshot ? *event.mutable_shared_snapshot() : *event.mutable_shared_update();
   message.set_roots(state.roots);
+  message.set_proof(state.proof);
   oldest_generation_ = state.generation->get_number();
   epoch_sender_.pass_generation(connection_, *state.generation, get_sections(), message);
   connection_.send_message(event);

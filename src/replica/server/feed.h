@@ -38,6 +38,7 @@ class Feed {
   struct SharedState {
     std::shared_ptr<const StoreGeneration> generation;
     std::string roots;
+    std::string proof;
   };
   struct QueuedEvent {
     EventPointer event;

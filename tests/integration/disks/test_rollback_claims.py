@@ -328,26 +328,28 @@ def test_relay_forwards_the_claim_of_a_daemon_that_is_ahead_of_it(create_cluster
     assert wait_for_claims(rollback.victim) == [("daemon:0", daemon.state.epoch, ["relay:edge"])]
 
 
-def test_rebooted_bare_majority_that_only_a_client_contradicts_takes_writes_in_time(create_cluster):
-    """The members cannot tell this from an honest reboot and a client that lies."""
+def test_rebooted_bare_majority_that_only_a_lying_client_contradicts_takes_writes_in_time(create_cluster):
     cluster = create_cluster(member_count=3)
     credentials = grant_client(cluster, "vm")
     rollback = Rollback(cluster)
-    with Subscriber(cluster.client_config_file, credentials) as client:
-        client.wait_for_epoch(rollback.write_lost_epochs())
-        start_time = time.monotonic()
-        rollback.boot_from_snapshot()
-        wait_for_warning(rollback.restarted[-1], "rollback_check_pending")
+    epoch = rollback.write_lost_epochs()
+    position = make_position(rollback.victim, epoch=epoch, proof=bytes(12))
+    start_time = time.monotonic()
+    rollback.boot_from_snapshot()
+    wait_for_warning(rollback.restarted[-1], "rollback_check_pending")
 
-        def has_divergence_warning():
-            client.receive_update(0.1)
-            return "subscriber_diverged" in [item["code"] for item in rollback.victim.get_status()["health"]]
+    def send_false_claim():
+        send_claim(cluster, rollback.victim.subscriber_port, credentials, position)
 
-        wait_until(lambda: client.receive_update(0.1) or read_replica_status(rollback.victim).quorum, "a quorum")
-        assert time.monotonic() - start_time < RESTART_LIMIT_S
-        wait_until(has_divergence_warning, "subscriber_diverged")
-        create_daemons(cluster, [9])
-    assert list_daemon_ids(cluster.wait_for_leader()) == [9]
+    def has_divergence_warning():
+        send_false_claim()
+        return "subscriber_diverged" in [item["code"] for item in rollback.victim.get_status()["health"]]
+
+    wait_until(lambda: send_false_claim() or read_replica_status(rollback.victim).quorum, "a quorum")
+    assert time.monotonic() - start_time < RESTART_LIMIT_S
+    create_daemons(cluster, [9, 10, 11])
+    wait_until(has_divergence_warning, "subscriber_diverged")
+    assert list_daemon_ids(cluster.wait_for_leader()) == [9, 10, 11]
 
 
 def test_setting_makes_a_rebooted_member_wait_for_a_further_member(create_cluster):

@@ -109,6 +109,21 @@ TEST_F(ClaimsTest, WholeFleetYieldsOneReportWithTheHighestEpochs) {
   for (const pb::EpochClaim& claim : last_report.claims()) EXPECT_EQ(claim.epoch(), state.epoch + 1000);
 }
 
+TEST_F(ClaimsTest, ClientsAndMarksNeedAProofAndDisplaceNoDaemon) {
+  add_position(make_daemon(1), state.epoch + 1, "later");
+  pb::MapPosition position;
+  position.set_generation(kGeneration);
+  position.set_epoch(state.epoch + 1000);
+  position.set_proof("proof");
+  collector.add_mark(make_daemon(1), position);
+  for (int index = 0; index < 100; ++index)
+    collector.add_position({.kind = Identity::Kind::kClient, .name = "vm" + std::to_string(index)}, position);
+  ASSERT_EQ(take_subscribers().size(), ClaimCollector::kMaxReportedClaims);
+  for (const pb::EpochClaim& claim : last_report.claims())
+    EXPECT_EQ(claim.needs_proof(), claim.epoch() != state.epoch + 1) << claim.subscriber();
+  EXPECT_EQ(last_report.claims(0).epoch(), state.epoch + 1);
+}
+
 TEST_F(ClaimsTest, ForwardedClaimNeedsAKeyThatThisMapLists) {
   pb::ClaimReport forwarded;
   forwarded.set_generation(kGeneration);
