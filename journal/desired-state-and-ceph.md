@@ -13,7 +13,7 @@ and the summary of their results. Its checkpoint has no counterpart, and `undo` 
 | A change deletes dependent records, such as a vacated host's flags | Predicting the module's deletions in the tool | Compare again after writing, at most three times |
 | Concurrent writers | `if_version` everywhere: every boot changes a daemon's version | Only when pruning a client or a pool |
 | `in` of a daemon that the service has marked out | `false`, which a later `apply` would make permanent | `true`, which its next boot fulfills |
-| Fences and assignments | A section: an old file would lift them | None |
+| Fences and assignments | A section: an old file would lift them | None, except one that only adds fences of addresses |
 
 **Ceph.** Reproducing CRUSH would be a third placement version. Pinning every PG as an override moves nothing, works for any rule, and lets the
 balancer release the pins. A rule is converted by the set of OSDs that it takes, not by its text, so separate roots for each class convert too.

@@ -8,7 +8,7 @@ import sys
 import time
 from typing import Any
 
-from clustermap import Client, NotFoundError
+from clustermap import Client, NotFoundError, UnavailableError, UnknownOutcomeError
 from clustermapctl import output
 from clustermapctl.command_files import locate_errors, read_commands, sum_deleted_overrides
 from clustermapctl.import_batches import Batch, ImportFile
@@ -81,8 +81,10 @@ def import_file(invocation: Invocation) -> Any:
         try:
             _apply_batches(invocation, file, checkpoint, results)
             missing_records = _list_missing_records(client, file, checkpoint, [])
+            # Nothing may fail after the checkpoint is closed, because a repetition would start a new import.
+            epoch = results[-1][1]["epoch"] if results else client.get_status()["epoch"]
             if not missing_records:
-                checkpoint.close()
+                _close_checkpoint(invocation, checkpoint)
             break
         except CheckpointChangedError:
             if isinstance(checkpoint, LegacyCheckpoint):
@@ -95,11 +97,25 @@ def import_file(invocation: Invocation) -> Any:
         "batch_count": len(results),
         "request_id": options.request_id or checkpoint.id,
         "resumed_count": len(commands) - sum(len(batch.entries) for batch, _ in results),
-        "epoch": results[-1][1]["epoch"] if results else client.get_status()["epoch"],
+        "epoch": epoch,
     } | sum_deleted_overrides([result for _, result in results])
     if not missing_records:
         return summary
     return summary | {"status": "incomplete"} | _report_missing_records(invocation, missing_records)
+
+
+def _close_checkpoint(invocation: Invocation, checkpoint: _AnyCheckpoint) -> None:
+    """Every command is applied, so the import has succeeded whatever the outcome of this request."""
+    option = f"--request-id {shlex.quote(invocation.options.request_id or checkpoint.id)}"
+    hint = f"every command is applied, but the checkpoint may be open; repeat it with `{option}` to close that"
+    previous_hint, invocation.recovery_hint = invocation.recovery_hint, hint
+    try:
+        checkpoint.close()
+    except (UnavailableError, UnknownOutcomeError) as error:
+        output.print_diagnostic(f"warning: {error}; {hint}")
+    except CheckpointChangedError:
+        invocation.recovery_hint = previous_hint
+        raise
 
 
 def _predict_import(invocation: Invocation, file: ImportFile, checkpoint: _AnyCheckpoint) -> Any:

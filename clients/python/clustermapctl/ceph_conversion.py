@@ -1,20 +1,20 @@
 """Converts the dumps of a Ceph cluster to a file for `apply`, in which every PG keeps its daemons."""
 
-import contextlib
-import json
-import re
+import datetime
+import ipaddress
 import sys
-from collections.abc import Iterator
 from typing import Any
 
 from clustermapctl import output
+from clustermapctl.ceph_dumps import NO_OSD, PG_DUMP_COMMANDS, Mappings, read_dump, read_pg_dump, report_format_errors
+from clustermapctl.ceph_rules import convert_rule, find_rule
 from clustermapctl.ceph_topology import NameConverter, Topology
-from clustermapctl.command_files import read_text
 from clustermapctl.operation import Argument, Invocation, Operation, UsageError
 from clustermapctl.record_names import format_record_name
 from clustermapctl.state_file import format_state
 
-_NO_DAEMON = 2**31 - 1
+# Placement fills it by the pool's rule and the weights.
+_OVERRIDE_GAP = -1
 _ERASURE_POOL_TYPE = 3
 _RJENKINS_HASH = 2
 _PLACEMENT_VERSION = 2
@@ -23,55 +23,45 @@ _FLAGS = {name: name for name in ("noout", "nodown", "noup", "noin", "nobackfill
 _FLAGS |= {"pauserd": "pause", "pausewr": "pause"}
 # They describe Ceph's own formats.
 _INTERNAL_FLAGS = {"sortbitwise", "recovery_deletes", "purged_snapdirs", "pglog_hardlimit", "hashpspool", "creating"}
-_UNCONVERTED_POOL_FIELDS = ("quota_max_objects", "snap_seq", "pool_snaps", "tiers", "options", "application_metadata")
-_PG_DUMP_COMMANDS = "`ceph pg dump -f json` or `osdmaptool --test-map-pgs-dump`"
-_MAPPING_PATTERN = re.compile(r"^(\d+\.[0-9a-f]+)\s+(\[[\d,]*\])\s+(-?\d+)\s*$", re.MULTILINE)
-
-# By pool id and PG: the daemons, and the primary.
-Mappings = dict[tuple[int, int], tuple[list[int], int]]
-
-
-@contextlib.contextmanager
-def _report_format_errors(description: str) -> Iterator[None]:
-    try:
-        yield
-    except (KeyError, IndexError, TypeError, AttributeError, ValueError, RecursionError) as error:
-        cause = f"the key {error} is missing" if isinstance(error, KeyError) else str(error)
-        raise UsageError(f"{description}: {cause}") from error
-
-
-def _parse_pg_id(text: str) -> tuple[int, int]:
-    pool_id, pg = text.split(".")
-    return int(pool_id), int(pg, 16)
+_INTERNAL_FLAGS |= {"require_jewel_osds", "require_kraken_osds", "require_luminous_osds"}
+_UNCONVERTED_POOL_FIELDS = ("quota_max_objects", "pool_snaps", "tiers", "options", "application_metadata", "fast_read")
+# Any k shards of these codes are readable.
+_MDS_PLUGINS = ("jerasure", "isa", "clay")
+# The field and its default, by Ceph's name.
+_THRESHOLDS = {
+    "full_ratio": ("full_percent", 95),
+    "backfillfull_ratio": ("move_limit_percent", 90),
+    "nearfull_ratio": ("nearly_full_percent", 85),
+}
+_MIN_THRESHOLD_PERCENT = 10
+_WESTERNMOST_TIME_ZONE = datetime.timezone(datetime.timedelta(hours=-12))
+_NAMESPACE_NOTE = (
+    "for an object in a RADOS namespace or with a locator key, pass the namespace, the byte 0x1f and the key or name "
+    "as its name, as Ceph hashes them"
+)
 
 
-def _read_json(path: str, command: str, key: str) -> Any:
-    with _report_format_errors(f"{path} is not the output of `{command} -f json`"):
-        document = json.loads(read_text(path))
-        document[key]
-    return document
+def _parse_expiry_ms(text: str) -> int:
+    """Before Octopus, it is in the monitor's time zone, which the dump omits. A fence must not end early."""
+    time = datetime.datetime.fromisoformat(text)
+    return round(time.replace(tzinfo=time.tzinfo or _WESTERNMOST_TIME_ZONE).timestamp() * 1000)
 
 
-def _read_mappings(path: str, notes: list[str]) -> Mappings:
-    text = read_text(path)
-    with _report_format_errors(f"{path} is not the output of {_PG_DUMP_COMMANDS}"):
-        # Ceph prints "dumped all" on standard error, which is often saved with the dump.
-        if not (match := re.search(r"^\s*[{\[]", text, re.MULTILINE)):
-            if not (rows := _MAPPING_PATTERN.findall(text.replace("NONE", str(_NO_DAEMON)))):
-                raise ValueError("it lists no PG")
-            return {_parse_pg_id(pg_id): (json.loads(ids), int(primary)) for pg_id, ids, primary in rows}
-        document = json.JSONDecoder().raw_decode(text, match.end() - 1)[0]
-        pgs = document if isinstance(document, list) else document.get("pg_map", document)["pg_stats"]
-        if moving_ids := [pg["pgid"] for pg in pgs if pg["up"] != pg["acting"]]:
-            notes.append(f"these PGs are being moved, and stay on their acting sets: {output.format_names(moving_ids)}")
-        return {_parse_pg_id(pg["pgid"]): (pg["acting"], pg["acting_primary"]) for pg in pgs}
+def _convert_fenced_address(text: str, is_range: bool) -> str | None:
+    """`text` is [TYPE:]IP:PORT/NONCE, and a range has its prefix length as the nonce. Returns None for one process."""
+    endpoint, _, nonce = text.removeprefix("v1:").removeprefix("v2:").removeprefix("cidr:").rpartition("/")
+    host, _, port = endpoint.rpartition(":")
+    if not is_range and (port, nonce) != ("0", "0"):
+        return None
+    return str(ipaddress.ip_network(host.strip("[]") + (f"/{nonce}" if is_range else ""), strict=False))
 
 
 class _Converter:
     def __init__(self, osd_dump: Any, crush_dump: Any, notes: list[str]) -> None:
         self._dump, self._notes = osd_dump, notes
         self._osds = {osd["osd"]: osd for osd in osd_dump["osds"]}
-        self._topology = Topology(crush_dump, set(self._osds), notes)
+        self._rules = {pool["pool"]: find_rule(crush_dump, pool) for pool in osd_dump["pools"]}
+        self._topology = Topology(crush_dump, list(self._rules.values()), set(self._osds), notes)
 
     def _add_note(self, text: str, names: list[str]) -> None:
         self._notes += [f"{text}: {output.format_names(names)}"] if names else []
@@ -123,14 +113,45 @@ class _Converter:
         unknown_names = {name for names in flags_by_scope.values() for name in names} - _FLAGS.keys() - _INTERNAL_FLAGS
         self._add_note("these flags are dropped", sorted(unknown_names - {""}))
         self._add_note("the flags of these device classes are dropped", list(self._dump.get("device_class_flags", [])))
-        fences = [entry for key in ("blacklist", "blocklist", "range_blocklist") for entry in self._dump.get(key, [])]
-        self._add_note("the blocklist is dropped, so stop or fence these clients before the daemons boot", fences)
+        if len(pause_names := {"pauserd", "pausewr"}.intersection(flags_by_scope["cluster"])) == 1:
+            self._notes.append(f"the flag {pause_names.pop()} becomes pause, which stops both reads and writes")
         return [
             {"flag": _FLAGS[name], "scope": scope}
             for scope, names in flags_by_scope.items()
             for name in names
             if name in _FLAGS
         ]
+
+    def convert_blocklist(self) -> list[Any]:
+        fences: list[Any] = []
+        dropped_entries: list[str] = []
+        for key in ("blacklist", "blocklist", "range_blocklist"):
+            entries = self._dump.get(key, {})
+            if isinstance(entries, list):  # Old releases print only the expiry times.
+                dropped_entries += [f"an unknown address until {expiry}" for expiry in entries]
+                continue
+            for text, expiry in entries.items():
+                if address := _convert_fenced_address(text, key == "range_blocklist"):
+                    fences.append({"address": address, "expires_at_ms": _parse_expiry_ms(expiry)})
+                else:
+                    dropped_entries.append(text)
+        text = "these blocklist entries name no whole address and are dropped, so stop or fence their processes"
+        self._add_note(f"{text} before the daemons boot", dropped_entries)
+        # Of two entries for one address, the state keeps the last.
+        return sorted(fences, key=lambda fence: int(fence["expires_at_ms"]))
+
+    def convert_thresholds(self, pg_dump_ratios: dict[str, float]) -> list[Any]:
+        ratios = {name: ratio for name in _THRESHOLDS if (ratio := self._dump.get(name) or pg_dump_ratios.get(name))}
+        if not ratios:
+            self._notes.append("the dumps have no full ratios, so the default capacity thresholds apply")
+            return []
+        item: dict[str, int] = {}
+        for name, (field, default_percent) in _THRESHOLDS.items():
+            percent = ratios[name] * 100 if name in ratios else default_percent
+            item[field] = max(_MIN_THRESHOLD_PERCENT, min(round(percent), item.get("full_percent", 100)))
+            if name in ratios and abs(item[field] - percent) > 0.001:
+                self._notes.append(f"the {name} {ratios[name]:.4g} becomes {item[field]}%")
+        return [item]
 
     def convert_pools(self) -> list[Any]:
         names = NameConverter("pool", {pool["pool_name"] for pool in self._dump["pools"]}, self._notes).names
@@ -142,13 +163,50 @@ class _Converter:
         item = {"name": name, "id": pool["pool"], "pg_count": pool["pg_num"], "size": pool["size"]}
         item |= {"min_size": pool["min_size"], "quota_bytes": pool["quota_max_bytes"]}
         if pool["type"] == _ERASURE_POOL_TYPE:
-            data_shard_count = int(self._dump["erasure_code_profiles"][pool["erasure_code_profile"]]["k"])
-            item["erasure"] = {"k": data_shard_count, "m": pool["size"] - data_shard_count}
+            item["erasure"] = self._convert_erasure_code(pool, name)
+            item["min_size"] = max(item["min_size"], item["erasure"]["k"])
         dropped_names = [field for field in _UNCONVERTED_POOL_FIELDS if pool.get(field)]
         dropped_names += [flag for flag in pool["flags_names"].split(",") if flag and flag not in _INTERNAL_FLAGS]
+        dropped_names += ["pg_autoscale_mode"] if pool.get("pg_autoscale_mode") == "on" else []
+        dropped_names += ["pg_num_target"] if pool.get("pg_num_target", pool["pg_num"]) != pool["pg_num"] else []
         self._add_note(f"pool {name}: these settings are dropped", dropped_names)
-        item |= self._topology.convert_rule(pool["crush_rule"], pool["size"], name)
+        self._note_pool_state(pool, name)
+        item |= convert_rule(self._topology, self._rules[pool["pool"]], pool["size"], name, self._notes)
         return item | {"placement_version": _PLACEMENT_VERSION, "object_hash": "rjenkins"}
+
+    def _convert_erasure_code(self, pool: Any, name: str) -> dict[str, int]:
+        """The guards take any k shards for readable, so m is the number of losses that the code always tolerates."""
+        profile = self._dump["erasure_code_profiles"][pool["erasure_code_profile"]]
+        plugin, size = profile.get("plugin", "jerasure"), pool["size"]
+        if plugin in _MDS_PLUGINS:
+            # `erasure-code-profile set --force` changes a profile, but not the pools that were created from it.
+            if int(profile["k"]) + int(profile["m"]) != size:
+                raise UsageError(f"pool {name} has {size} shards, which differs from k + m of its erasure code profile")
+            return {"k": int(profile["k"]), "m": int(profile["m"])}
+        if (field := {"shec": "c", "lrc": "m"}.get(plugin)) not in profile:
+            raise UsageError(
+                f"pool {name} has the erasure code plugin {plugin}, and its profile does not tell how many lost shards "
+                f"it tolerates; expected {', '.join(_MDS_PLUGINS)}, shec with c, or lrc with m"
+            )
+        loss_count = int(profile[field])
+        self._notes.append(
+            f"pool {name}: {plugin} tolerates the loss of any {loss_count} shards, so it becomes "
+            f"{size - loss_count}+{loss_count}; its daemons must decode by Ceph's profile, not by that k"
+        )
+        return {"k": size - loss_count, "m": loss_count}
+
+    def _note_pool_state(self, pool: Any, name: str) -> None:
+        is_stretched = self._dump.get("stretch_mode", {}).get("stretch_mode_enabled")
+        if is_stretched or pool.get("peering_crush_bucket_count"):
+            self._notes.append(
+                f"pool {name}: stretch mode's peering rule is dropped, so {pool['min_size']} copies in one site may "
+                "acknowledge a write; a min_size above the copies in a site prevents that"
+            )
+        if pool.get("tier_of", -1) >= 0:
+            self._notes.append(f"pool {name}: it is no longer a cache tier, so flush its objects to the base pool")
+        queues = [item["snaps"] for item in self._dump.get("removed_snaps_queue", []) if item["pool"] == pool["pool"]]
+        if any(queues) or pool.get("removed_snaps", "[]") != "[]":
+            self._notes.append(f"pool {name}: repeat `snapshot remove` for the snapshots that Ceph has not trimmed yet")
 
     def pin_pgs(self, pool: Any, mappings: Mappings) -> list[Any]:
         overrides, degraded_ids = [], []
@@ -157,33 +215,18 @@ class _Converter:
             if (pool["id"], pg) not in mappings:
                 raise UsageError(f"the PG dump lacks PG {pg_id}; take all three dumps at the same time")
             daemon_ids, primary_id = mappings[pool["id"], pg]
-            if unknown_ids := set(daemon_ids) - self._osds.keys() - {_NO_DAEMON}:
+            if unknown_ids := set(daemon_ids) - self._osds.keys() - {NO_OSD}:
                 raise UsageError(f"PG {pg_id} is on osd.{min(unknown_ids)}, which the OSD dump lacks")
             if "erasure" not in pool:
                 daemon_ids = sorted(daemon_ids, key=lambda daemon_id: daemon_id != primary_id)
-            daemon_ids = [*daemon_ids, *[_NO_DAEMON] * pool["size"]][:pool["size"]]
-            if _NO_DAEMON in daemon_ids:
-                self._fill_gaps(pool, pg_id, daemon_ids)
-                degraded_ids.append(pg_id)
+            daemon_ids = [*daemon_ids, *[NO_OSD] * pool["size"]][:pool["size"]]
+            if (required_count := pool.get("erasure", {"k": 1})["k"]) > pool["size"] - daemon_ids.count(NO_OSD):
+                raise UsageError(f"PG {pg_id} has fewer than {required_count} daemons; start its OSDs and dump again")
+            degraded_ids += [pg_id] if NO_OSD in daemon_ids else []
+            daemon_ids = [_OVERRIDE_GAP if daemon_id == NO_OSD else daemon_id for daemon_id in daemon_ids]
             overrides.append({"pool": pool["name"], "pg": pg, "daemons": daemon_ids, "pinned": True})
-        self._add_note("these PGs lack a copy or a shard, which gets a new daemon", degraded_ids)
+        self._add_note("these PGs lack a copy or a shard, which gets a new daemon by the pool's rule", degraded_ids)
         return overrides
-
-    def _fill_gaps(self, pool: Any, pg_id: str, daemon_ids: list[int]) -> None:
-        """Takes daemons that are in, of the pool's class and on other hosts, starting at another one for each PG."""
-        if (required_count := pool.get("erasure", {"k": 1})["k"]) > len(daemon_ids) - daemon_ids.count(_NO_DAEMON):
-            raise UsageError(f"PG {pg_id} has fewer than {required_count} daemons; start its OSDs and dump again")
-        all_ids, locations = list(self._osds), self._topology.locations
-        used_hosts = {locations[daemon_id].host for daemon_id in daemon_ids if daemon_id != _NO_DAEMON}
-        for offset in range(len(all_ids)):
-            candidate = all_ids[(int(pg_id.replace(".", ""), 16) + offset) % len(all_ids)]
-            has_class = pool["device_class"] in (None, self._topology.classes.get(candidate))
-            if has_class and self._osds[candidate]["in"] and locations[candidate].host not in used_hosts:
-                daemon_ids[daemon_ids.index(_NO_DAEMON)] = candidate
-                used_hosts.add(locations[candidate].host)
-                if _NO_DAEMON not in daemon_ids:
-                    return
-        raise UsageError(f"PG {pg_id} lacks a copy or a shard, and no other host can take it")
 
 
 def _check_pg_ids(pools: list[Any], mappings: Mappings) -> None:
@@ -195,14 +238,16 @@ def _check_pg_ids(pools: list[Any], mappings: Mappings) -> None:
 
 
 def convert_cluster(invocation: Invocation) -> None:
-    options, notes = invocation.options, list[str]()
-    osd_dump = _read_json(options.osd_dump, "ceph osd dump", "osds")
-    crush_dump = _read_json(options.crush_dump, "ceph osd crush dump", "buckets")
-    mappings = _read_mappings(options.pg_dump, notes)
-    with _report_format_errors(f"cannot convert {options.osd_dump} with {options.crush_dump}"):
+    options, notes = invocation.options, [_NAMESPACE_NOTE]
+    osd_dump = read_dump(options.osd_dump, "ceph osd dump", "osds")
+    crush_dump = read_dump(options.crush_dump, "ceph osd crush dump", "buckets")
+    mappings, ratios = read_pg_dump(options.pg_dump, notes)
+    with report_format_errors(f"cannot convert {options.osd_dump} with {options.crush_dump}"):
         converter = _Converter(osd_dump, crush_dump, notes)
         items = {"rack": converter.convert_racks(), "daemon": converter.convert_daemons()}
         items |= {"pool": converter.convert_pools(), "flag": converter.convert_flags()}
+        items["blocklist"] = converter.convert_blocklist()
+        items["capacity_threshold"] = converter.convert_thresholds(ratios)
         items["override"] = [item for pool in items["pool"] for item in converter.pin_pgs(pool, mappings)]
         _check_pg_ids(items["pool"], mappings)
         converter.activate_holders(items["daemon"], items["override"])
@@ -221,7 +266,7 @@ OPERATIONS = [
             for option, command in [
                 ("--osd-dump", "`ceph osd dump -f json`"),
                 ("--crush-dump", "`ceph osd crush dump -f json`"),
-                ("--pg-dump", _PG_DUMP_COMMANDS),
+                ("--pg-dump", PG_DUMP_COMMANDS),
             ]
         ],
         convert_cluster, lambda _: [],

@@ -1,8 +1,11 @@
-"""Maps Ceph's CRUSH hierarchy to hosts, racks and sites, and its rules to the fields of a pool."""
+"""Maps Ceph's CRUSH hierarchy to hosts, racks and sites."""
 
 import collections
+import itertools
 import re
 from typing import Any, NamedTuple
+
+from clustermapctl import output
 
 # In order of preference, among the bucket types that the rules do not decide between.
 _SITE_TYPES = ("datacenter", "zone", "region", "room")
@@ -33,139 +36,179 @@ class Location(NamedTuple):
     site: str | None
 
 
-class Segment(NamedTuple):
-    """The steps of a rule from `take` to `emit`. `choices` has the count and the bucket type of each."""
+class _Path(NamedTuple):
+    """From a root down to an OSD. `buckets` has the type of each bucket by its name, in that order."""
 
-    daemon_ids: set[int]
-    device_class: str | None
-    choices: list[tuple[int, str]]
+    buckets: dict[str, str]
+    weight: float
+
+    def find_bucket(self, type_name: str | None) -> str | None:
+        return next((name for name in reversed(self.buckets) if self.buckets[name] == type_name), None)
 
 
 class Topology:
-    """`crush_dump` is the output of `ceph osd crush dump`. What cannot be expressed is appended to `notes`."""
+    """`crush_dump` is the output of `ceph osd crush dump`, and `rules` are those of its rules that a pool uses.
 
-    def __init__(self, crush_dump: Any, daemon_ids: set[int], notes: list[str]) -> None:
+    What cannot be expressed is appended to `notes`.
+    """
+
+    def __init__(self, crush_dump: Any, rules: list[Any], daemon_ids: set[int], notes: list[str]) -> None:
         self._notes = notes
-        self._rules = {rule["rule_id"]: rule for rule in crush_dump["rules"]}
-        self.classes: dict[int, str | None] = {device["id"]: device.get("class") for device in crush_dump["devices"]}
-        self.weights: dict[int, float] = {}
-        # For each daemon, the name of its bucket of each type.
-        self._ancestors: dict[int, dict[str, str]] = {daemon_id: {} for daemon_id in daemon_ids}
-        self._ids_by_bucket: dict[str, set[int]] = collections.defaultdict(set)
+        ceph_classes = {device["id"]: device.get("class") for device in crush_dump["devices"]}
+        self.class_names = NameConverter("device class", set(filter(None, ceph_classes.values())), notes).names
+        self.classes = {item: self.class_names.get(ceph_classes.get(item) or "") for item in daemon_ids}
+        self._item_names = {item["id"]: item["name"] for item in crush_dump["devices"] + crush_dump["buckets"]}
+        # An OSD may be below several roots.
+        self._paths: dict[int, list[_Path]] = {daemon_id: [] for daemon_id in sorted(daemon_ids)}
         self._index_buckets([bucket for bucket in crush_dump["buckets"] if "~" not in bucket["name"]])
-        self._site_type = self._select_type(_SITE_TYPES, None)
-        self._rack_type = self._select_type(_RACK_TYPES, self._site_type)
-        ceph_names = {name for ancestors in self._ancestors.values() for name in ancestors.values()}
-        self._names = NameConverter("bucket", ceph_names, notes).names
-        self.locations = {daemon_id: self._locate_daemon(daemon_id) for daemon_id in sorted(daemon_ids)}
+        all_paths = [path for paths in self._paths.values() for path in paths]
+        self._bucket_types = {name: type_name for path in all_paths for name, type_name in path.buckets.items()}
+        self._type_orders = {tuple(path.buckets.values()) for path in all_paths}
+        steps = [step for rule in rules for step in rule["steps"]]
+        self._taken_names = {self.get_taken_name(step).partition("~")[0] for step in steps if step["op"] == "take"}
+        self._chosen_types = {step["type"] for step in steps if step["op"].startswith("choose")}
+        self.host_type = self._select_host_type()
+        self.rack_type, self.site_type = self._select_upper_types()
+        self._note_types()
+        self._names = NameConverter("bucket", set(self._bucket_types), notes).names
+        self._used_names = set(self._names.values())
+        self.weights: dict[int, float] = {}
+        self.locations: dict[int, Location] = {}
+        self._locate_daemons()
+        if crush_dump.get("choose_args"):
+            notes.append("the weight sets of the CRUSH map are dropped")
+
+    def get_taken_name(self, step: Any) -> str:
+        """Returns the name of the bucket or OSD of a step `take`, with "~CLASS" if it has a device class."""
+        return str(step.get("item_name") or self._item_names[step["item"]])
 
     def _index_buckets(self, buckets: list[Any]) -> None:
         buckets_by_id = {bucket["id"]: bucket for bucket in buckets}
         child_ids = {item["id"] for bucket in buckets for item in bucket["items"]}
-        pending: list[tuple[Any, list[Any]]] = [(bucket, []) for bucket in buckets if bucket["id"] not in child_ids]
+        pending: collections.deque[tuple[Any, dict[str, str]]]
+        pending = collections.deque((bucket, {}) for bucket in buckets if bucket["id"] not in child_ids)
         while pending:
-            bucket, path = pending.pop(0)
-            if any(ancestor is bucket for ancestor in path):
+            bucket, ancestors = pending.popleft()
+            if bucket["name"] in ancestors:
                 raise ValueError(f"the bucket {bucket['name']} contains itself")
-            path = [*path, bucket]
+            ancestors = ancestors | {bucket["name"]: bucket["type_name"]}
             for item in bucket["items"]:
-                if item["id"] < 0:
-                    pending.append((buckets_by_id[item["id"]], path))
-                elif item["id"] in self._ancestors:
-                    for ancestor in path:
-                        self._ids_by_bucket[ancestor["name"]].add(item["id"])
-                    # A daemon may be under several roots, and keeps its first location.
-                    if item["id"] not in self.weights:
-                        self.weights[item["id"]] = item["weight"] / _WEIGHT_SCALE
-                        self._ancestors[item["id"]] = {ancestor["type_name"]: ancestor["name"] for ancestor in path}
+                if item["id"] >= 0:
+                    self._paths.get(item["id"], []).append(_Path(ancestors, item["weight"] / _WEIGHT_SCALE))
+                elif item["id"] in buckets_by_id:
+                    pending.append((buckets_by_id[item["id"]], ancestors))
+                else:
+                    raise ValueError(f"the bucket {bucket['name']} contains the unknown bucket {item['id']}")
 
-    def _select_type(self, candidates: tuple[str, ...], excluded_type: str | None) -> str | None:
-        """Prefers a type that a rule chooses, and then one that has several buckets."""
-        chosen_types = {step.get("type") for rule in self._rules.values() for step in rule["steps"]}
-        names_by_type = collections.defaultdict(set)
-        for ancestors in self._ancestors.values():
-            for type_name, name in ancestors.items():
-                names_by_type[type_name].add(name)
-        types = [name for name in candidates if name in names_by_type and name != excluded_type]
-        types.sort(key=lambda name: (name not in chosen_types, len(names_by_type[name]) < 2))
-        return types[0] if types else None
+    def is_above(self, upper_type: str | None, lower_type: str | None) -> bool:
+        """Only the tree orders the types: CRUSH lets any type contain any other."""
+        return any(
+            types.index(upper_type) < types.index(lower_type)
+            for types in self._type_orders
+            if upper_type in types and lower_type in types
+        )
 
-    def _locate_daemon(self, daemon_id: int) -> Location:
-        names = {type_name: self._names[name] for type_name, name in self._ancestors[daemon_id].items()}
-        if "host" not in names:
-            self._notes.append(f"osd.{daemon_id} is in no host, and gets the host osd-{daemon_id}")
-        site = names.get(self._site_type or "")
-        # A rack is in one site, so the hosts without one share a rack for each site.
-        rack = names.get(self._rack_type or "") or f"{site or 'default'}-rack"
-        return Location(names.get("host", f"osd-{daemon_id}"), rack, site)
+    def _select_host_type(self) -> str:
+        """A map may have renamed its types."""
+        if "host" in self._bucket_types.values():
+            return "host"
+        parent_types = collections.Counter(types[-1] for types in self._type_orders if len(types) > 1)
+        return next((name for name, _ in parent_types.most_common() if name not in _SITE_TYPES + _RACK_TYPES), "host")
+
+    def _select_upper_types(self) -> tuple[str | None, str | None]:
+        """Returns the types of racks and sites. Prefers those that the rules use, and then the conventional ones."""
+        counts = collections.Counter(self._bucket_types.values())
+        taken_types = {self._bucket_types.get(name) for name in self._taken_names} - {"root"}
+        taken_types = {name for name in taken_types if name and counts[name] > 1}
+        candidates = [name for name in sorted(counts) if name != self.host_type]
+        candidates = [name for name in candidates if not self.is_above(self.host_type, name)]
+        used_types = self._chosen_types | taken_types
+        rack_types = [name for name in candidates if name in _RACK_TYPES or name in self._chosen_types]
+        site_types = [name for name in candidates if name in _SITE_TYPES or name in used_types]
+
+        def score_types(pair: tuple[str | None, str | None]) -> tuple[int, ...]:
+            levels = [(name, names) for name, names in zip(pair, (_RACK_TYPES, _SITE_TYPES)) if name]
+            ranks = [names.index(name) if name in names else len(names) for name, names in levels]
+            conventional_types = [name for name, names in levels if name in names]
+            return (
+                len(self._chosen_types.intersection(pair)),
+                sum(counts[name] > 1 for name in conventional_types),
+                len(taken_types.intersection(pair)),
+                len(conventional_types) - sum(name not in conventional_types for name, _ in levels),
+                len(levels),
+                -sum(ranks),
+            )
+
+        pairs = itertools.product([*rack_types, None], [*site_types, None])
+        return max(
+            (pair for pair in pairs if None in pair or (pair[0] != pair[1] and not self.is_above(*pair))),
+            key=score_types,
+        )
+
+    def _note_types(self) -> None:
+        levels = [("hosts", self.host_type, "host"), ("racks", self.rack_type, "rack")]
+        levels += [("sites", self.site_type, "datacenter")]
+        for plural, type_name, usual_type in levels:
+            if type_name not in (None, usual_type):
+                self._notes.append(f"the buckets of type {type_name} become {plural}")
+        dropped_types = set(self._bucket_types.values()) - {"root", *(type_name for _, type_name, _ in levels)}
+        self._add_note("the buckets of these types are dropped", sorted(dropped_types))
+
+    def _add_note(self, text: str, names: list[str]) -> None:
+        self._notes += [f"{text}: {output.format_names(names)}"] if names else []
+
+    def _make_unused_name(self, name: str) -> str:
+        return self._make_unused_name(f"{name}_") if name in self._used_names else name
+
+    def _locate_daemons(self) -> None:
+        """A host is in one rack and a rack in one site, so the first daemon that has a level decides for the others."""
+        level_types = (self.host_type, self.rack_type, self.site_type)
+        # For each daemon and level, the names of its buckets, from the most specific path on.
+        candidates: dict[int, list[list[str]]] = {}
+        for daemon_id, paths in self._paths.items():
+            paths.sort(key=lambda path: (
+                -len(set(level_types).intersection(path.buckets.values())), self._taken_names.isdisjoint(path.buckets)
+            ))
+            levels = [[path.find_bucket(type_name) for path in paths] for type_name in level_types]
+            candidates[daemon_id] = [[self._names[name] for name in names if name] for names in levels]
+            if used_paths := [path for path in paths if not self._taken_names.isdisjoint(path.buckets)] or paths:
+                self.weights[daemon_id] = max(path.weight for path in used_paths)
+        hosts = {key: (names[0] or [self._make_unused_name(f"osd-{key}")])[0] for key, names in candidates.items()}
+        racks_by_host = {hosts[key]: names[1][0] for key, names in reversed(candidates.items()) if names[1]}
+        sites_by_host = {hosts[key]: names[2][0] for key, names in reversed(candidates.items()) if names[2]}
+        sites_by_rack: dict[str, str] = {}
+        for host in dict.fromkeys(hosts.values()):
+            site = sites_by_host.get(host)
+            # The hosts without a rack share one for each site.
+            rack = racks_by_host.setdefault(host, self._make_unused_name(f"{site or 'default'}-rack"))
+            sites_by_rack |= {rack: site} if site and rack not in sites_by_rack else {}
+        for daemon_id, host in hosts.items():
+            self.locations[daemon_id] = Location(host, racks_by_host[host], sites_by_rack.get(racks_by_host[host]))
+
+        hostless_names = [f"osd.{key}" for key, names in candidates.items() if not names[0]]
+        self._add_note("these OSDs are in no host, and each gets its own", hostless_names)
+        for index, level in enumerate(Location._fields):
+            ids = [key for key, names in candidates.items() if set(names[index]) - {self.locations[key][index]}]
+            texts = [f"osd.{key} in {self.locations[key][index]}" for key in ids]
+            self._add_note(f"these OSDs, or their hosts or racks, are in several {level}s, and stay in one", texts)
+        names = [f"osd.{key}" for key, paths in self._paths.items() if len({path.weight for path in paths}) > 1]
+        self._add_note("these OSDs have several weights, and keep the highest below a bucket that a pool uses", names)
+
+    def list_daemons(self, item_name: str, type_names: set[str]) -> set[int]:
+        """Returns the daemons that CRUSH reaches from a bucket or an OSD through a bucket of each of `type_names`."""
+        if item_name not in self._bucket_types:
+            return {key for key in self._paths if self._item_names.get(key) == item_name}
+        type_names = type_names.intersection(self._bucket_types.values())
+        return {
+            daemon_id
+            for daemon_id, paths in self._paths.items()
+            if any(item_name in path.buckets and type_names.issubset(path.buckets.values()) for path in paths)
+        }
 
     def find_scope(self, bucket_name: str) -> str | None:
         """Returns the scope of a flag on that bucket, or None if it is no host, rack or site."""
-        for daemon_id in self._ids_by_bucket[bucket_name]:
+        for daemon_id in self.list_daemons(bucket_name, set()):
             for level, name in self.locations[daemon_id]._asdict().items():
-                if name == self._names.get(bucket_name):
+                if name and name == self._names.get(bucket_name):
                     return f"{level}:{name}"
         return None
-
-    def _split_segments(self, rule: Any) -> list[Segment]:
-        segments = []
-        for step in rule["steps"]:
-            if step["op"] == "take":
-                bucket_name, _, device_class = step["item_name"].partition("~")
-                ids = {item for item in self._ids_by_bucket[bucket_name] if device_class in ("", self.classes[item])}
-                segments.append(Segment(ids, device_class or None, []))
-            elif step["op"].startswith("choose"):
-                segments[-1].choices.append((step["num"], step["type"]))
-        return segments
-
-    def _list_sites(self, daemon_ids: set[int]) -> set[str | None]:
-        return {self.locations[daemon_id].site for daemon_id in daemon_ids}
-
-    def _convert_choices(self, choices: list[tuple[int, str]], problems: list[str]) -> tuple[str, int | None]:
-        """Returns the failure domain, and the most copies in a site if that is above 1."""
-        # One copy from each chosen bucket makes that bucket the failure domain.
-        while len(choices) > 1 and choices[-1][0] == 1:
-            choices = choices[:-1]
-        domains = {"host": "host", self._rack_type: "rack", self._site_type: "site"}
-        *outer_choices, (count, type_name) = choices
-        if type_name not in domains:
-            problems.append(f"its failure domain {type_name} becomes host")
-        is_limited_by_site = [name for _, name in outer_choices] == [self._site_type] and count > 0
-        if outer_choices and not is_limited_by_site:
-            problems.append(f"its limit of copies in each {outer_choices[0][1]} is dropped")
-        return domains.get(type_name, "host"), count if is_limited_by_site else None
-
-    def convert_rule(self, rule_id: int, size: int, pool_name: str) -> dict[str, Any]:
-        """Returns the fields of a pool of `size` copies or shards."""
-        rule = self._rules[rule_id]
-        segments, problems = self._split_segments(rule), list[str]()
-        conversions = [self._convert_choices(segment.choices, problems) for segment in segments]
-        failure_domain = min((domain for domain, _ in conversions), key=("host", "rack", "site").index)
-        fields: dict[str, Any] = {"failure_domain": failure_domain}
-
-        daemon_ids = set().union(*(segment.daemon_ids for segment in segments))
-        classes = {self.classes[daemon_id] for daemon_id in daemon_ids}
-        is_everything = daemon_ids == self.weights.keys() and not segments[0].device_class
-        fields["device_class"] = classes.pop() if len(classes) == 1 and not is_everything else None
-        class_ids = {item for item in self.weights if fields["device_class"] in (None, self.classes[item])}
-        sites = self._list_sites(daemon_ids)
-        if sites != self._list_sites(class_ids) and None not in sites:
-            fields["sites"] = sorted(site for site in sites if site)
-            class_ids = {item for item in class_ids if self.locations[item].site in sites}
-        if class_ids != daemon_ids:
-            problems.append(f"it may use {len(class_ids - daemon_ids)} daemons outside the buckets that it takes")
-
-        segment_sites = [self._list_sites(segment.daemon_ids) for segment in segments]
-        if len(segments) == 1:
-            copies_per_site = conversions[0][1]
-        elif len(sites) == len(segments) and all(len(item) == 1 and None not in item for item in segment_sites):
-            counts = [segment.choices[0][0] for segment in segments]
-            # A count that is not positive is relative to the size, and the last segment only fills the list.
-            counts = [count if count > 0 else size + count for count in counts]
-            copies_per_site = max(*counts[:-1], min(counts[-1], size - sum(counts[:-1])))
-        else:
-            copies_per_site = None
-            problems.append("its steps, which give particular copies their own daemons, become one")
-        fields |= {"copies_per_site": copies_per_site} if copies_per_site else {}
-        self._notes += [f"pool {pool_name}, rule {rule['rule_name']}: {text}" for text in dict.fromkeys(problems)]
-        return fields

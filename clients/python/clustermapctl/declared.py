@@ -3,14 +3,13 @@
 By default a required field is a positional argument, an optional one is an option, and its type selects the parser.
 """
 
-import json
-import os
 import re
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from clustermapctl import arguments as shared
 from clustermapctl import keys, reads, values, views, writes
+from clustermapctl.declarations import read_declarations
 from clustermapctl.operation import Argument, Invocation, Operation
 
 COMMAND_ROUTE = "POST /v1/commands"
@@ -106,9 +105,7 @@ def _define_command(name: str, command: dict[str, Any], customization: Customiza
 
 
 def define_operations(customizations: dict[str, Customization]) -> list[Operation]:
-    with open(os.path.join(os.path.dirname(__file__), "declarations.json"), encoding="utf-8") as file:
-        declarations = json.load(file)
-    operations = []
+    declarations, operations = read_declarations(), []
     for section, define_operation in (("reads", _define_read), ("commands", _define_command)):
         for name, declaration in declarations[section].items():
             customization = customizations.get(name, Customization())

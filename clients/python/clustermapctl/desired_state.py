@@ -2,37 +2,65 @@
 
 import json
 import sys
+from collections.abc import Iterator
 from typing import Any
 
-from clustermap import Client, RequestError
+from clustermap import Client, RejectedError, RequestError
 from clustermap.transport import generate_request_id
 from clustermapctl import arguments, output, views, writes
 from clustermapctl.command_files import split_requests, sum_deleted_overrides
 from clustermapctl.declared import COMMAND_ROUTE
 from clustermapctl.import_state import read_records
 from clustermapctl.operation import EXIT_DIFFERENT, Argument, Invocation, Operation, UsageError
-from clustermapctl.state_file import STATE_FIELDS, State, format_state, read_state
-from clustermapctl.state_plan import Step, plan_steps, select_desired_state
+from clustermapctl.record_commands import correct_agent_racks
+from clustermapctl.state_file import EXPORTED_KINDS, STATE_FIELDS, State, format_state, read_state
+from clustermapctl.state_plan import Step, has_instance_state, plan_steps, select_desired_state
+from clustermapctl.state_revocations import mark_reverted_revocations
 
 # A change of a daemon or a pool can delete overrides, flags and attributes, which the second round writes again.
 _MAX_ROUND_COUNT = 3
 # What the plan of a kind reads besides it.
-_REFERENCED_KINDS = {"rack": ("daemon", "relay", "agent"), "pool": ("override",), "override": ("daemon",)}
+_REFERENCED_KINDS = {
+    "rack": ("daemon", "relay", "agent"), "pool": ("override",), "override": ("daemon",), "agent": ("daemon",)
+}
+
+
+def _omit_deleted_pools(items: State) -> None:
+    """Until the controller has deleted the records of a deleted pool, they name it `#ID`."""
+    for item in items.get("client", {}).values():
+        item["pools"] = {name: access for name, access in item["pools"].items() if not name.startswith("#")}
+    for name in [name for name, item in items.get("override", {}).items() if item["pool"].startswith("#")]:
+        del items["override"][name]
 
 
 def _read_map(client: Client, kinds: set[str]) -> State:
     kinds = kinds.union(*(_REFERENCED_KINDS.get(kind, ()) for kind in kinds))
-    return {kind: read_records(client, kind) for kind in STATE_FIELDS if kind in kinds}
+    items = {kind: read_records(client, kind) for kind in STATE_FIELDS if kind in kinds}
+    _omit_deleted_pools(items)
+    correct_agent_racks(items.get("agent", {}).values(), items.get("daemon", {}).values())
+    return items
 
 
 def export_state(invocation: Invocation) -> None:
-    kinds = set(invocation.options.kind or STATE_FIELDS)
+    kinds = set(invocation.options.kind or EXPORTED_KINDS)
     state = select_desired_state(_read_map(invocation.client, kinds))
     sys.stdout.write(format_state({kind: state[kind] for kind in kinds}, []))
 
 
 def _plan_steps(invocation: Invocation, state: State) -> list[Step]:
-    return plan_steps(state, _read_map(invocation.client, set(state)), invocation.options.prune)
+    options, items = invocation.options, _read_map(invocation.client, set(state))
+    kept_names = [
+        name
+        for name, item in items.get("client", {}).items()
+        if options.prune and name not in state["client"] and has_instance_state(item) and not item.get("owner")
+    ]
+    if kept_names:
+        output.print_diagnostic(
+            f"warning: --prune keeps {output.format_names(kept_names)} because of an assignment or an attachment; "
+            "use `client revoke`"
+        )
+    steps = plan_steps(state, items, options.prune)
+    return mark_reverted_revocations(invocation.client, steps, items, options.yes)
 
 
 def _describe_steps(steps: list[Step]) -> dict[str, Any]:
@@ -54,8 +82,12 @@ def _confirm_steps(invocation: Invocation, steps: list[Step]) -> None:
     for step in steps:
         if step.warning:
             output.print_diagnostic(f"warning: {step.warning}")
-    if names := [step.record_name for step in steps if step.needs_confirmation]:
-        writes.confirm_action(invocation, f"the file replaces {output.format_names(names)} of an orchestrator")
+    descriptions = [step.warning for step in steps if step.needs_confirmation]
+    descriptions = [output.format_names(descriptions)] if descriptions else []
+    if names := list(dict.fromkeys(step.record_name for step in steps if step.is_pruning)):
+        descriptions.append(f"--prune deletes {output.format_names(names)}")
+    if descriptions:
+        writes.confirm_action(invocation, "; ".join(descriptions))
     writes.confirm_commands(invocation, [step.command for step in steps])
 
 
@@ -88,12 +120,29 @@ def _submit_batch(invocation: Invocation, batch: list[Step]) -> Any:
         if error.command_index is None:
             raise
         message = f"{batch[error.command_index].record_name}: {error.message}"
+        if error.field and error.field.endswith("if_not_removed_after"):
+            message = f"{batch[error.command_index].record_name} may have been revoked earlier; --yes adds it anyway"
         raise type(error)(error.response | {"error": error.response["error"] | {"message": message}}) from error
+
+
+def _submit_steps(invocation: Invocation, steps: list[Step]) -> Iterator[Any]:
+    """Yields the result of each batch. One that exceeds the work of a request is divided."""
+    pending_batches = split_requests(steps, lambda step: step.command)
+    while pending_batches:
+        batch = pending_batches.pop(0)
+        try:
+            yield _submit_batch(invocation, batch)
+        except RejectedError as error:
+            if error.code != "limit_exceeded" or len(batch) == 1 or error.command_index == 0:
+                raise
+            # Less than all that precede the failed command, which leaves work for the checks after them.
+            count = max(1, (error.command_index or len(batch)) * 2 // 3)
+            pending_batches[:0] = [batch[index:index + count] for index in range(0, len(batch), count)]
 
 
 def apply_state(invocation: Invocation) -> Any:
     state = read_state(invocation.options.file)
-    invocation.recovery_hint = "the file may be partly applied; `diff` shows the rest, and a rerun applies it"
+    invocation.recovery_hint = hint = "the file may be partly applied; `diff` shows the rest, and a rerun applies it"
     applied_steps: list[Step] = []
     results: list[Any] = []
 
@@ -105,9 +154,11 @@ def apply_state(invocation: Invocation) -> Any:
         if not (steps := _plan_steps(invocation, state)):
             return describe_outcome("applied")
         _confirm_steps(invocation, steps)
-        for batch in split_requests(steps, lambda step: step.command):
-            results.append(_submit_batch(invocation, batch))
+        for result in _submit_steps(invocation, steps):
+            results.append(result)
             invocation.is_partly_applied = True
+            deletions = views.render_deleted_overrides(sum_deleted_overrides(results))
+            invocation.recovery_hint = "; ".join([*deletions, hint])
         applied_steps += steps
     names = list(dict.fromkeys(step.record_name for step in steps))
     output.print_diagnostic(
@@ -135,7 +186,7 @@ _FILE_ARGUMENTS = [
     Argument("file", "as `export` prints it; - for standard input", is_field=False, metavar="FILE"),
     arguments.make_switch("--prune", "also delete the records that a section of the file lacks"),
 ]
-_KIND = Argument("--kind", "only this section; repeatable", is_field=False, action="append", choices=[*STATE_FIELDS])
+_KIND = Argument("--kind", "only this section; repeatable", is_field=False, action="append", choices=EXPORTED_KINDS)
 
 OPERATIONS = [
     Operation("export", "Print the desired state as JSON", "GET /v1/pools", [_KIND], export_state, lambda _: []),

@@ -36,6 +36,11 @@ def read_epochs(client: Client, first_epoch: int, last_epoch: int, **options: st
     return items
 
 
+def read_current_epoch(client: Client) -> int:
+    """Returns an epoch that has every acknowledged command."""
+    return int(client.read_json("/v1/flags", {"limit": 1, "consistency": "linearizable"})["epoch"])
+
+
 def find_first_searched_epoch(client: Client, last_epoch: int, lookback: int) -> int:
     return max(last_epoch + 1 - lookback, _get_oldest_epoch(client))
 

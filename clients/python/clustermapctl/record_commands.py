@@ -1,12 +1,16 @@
 """Derives the commands that give one record the value of an item, for `undo` and `apply`."""
 
+import base64
+import hashlib
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from clustermapctl.record_names import RECORD_KINDS, select_identity
 
+# As in src/map/removed_key.h.
+REMOVED_KEY = base64.b64encode(hashlib.sha256(b"clustermap: removed key").digest()).decode()
 # The fields of an item that its creation command takes besides the identity.
 _WRITTEN_FIELDS = {
     "agent": "public_key rack needs_session_proofs",
@@ -128,6 +132,14 @@ def plan_write(kind: str, target: Any, current: Any, is_host_moved: bool = False
     if kind == "daemon" and current is not None:
         return list(_update_daemon(target, current, is_host_moved))
     return list(_write_record(kind, target, current))
+
+
+def correct_agent_racks(agents: Iterable[Any], daemons: Iterable[Any]) -> None:
+    """An agent keeps its stored rack after host.move, but agent.add accepts only that of the host's daemons."""
+    racks_by_host = {daemon["host"]: daemon["rack"] for daemon in daemons}
+    for agent in agents:
+        if agent.get("rack"):
+            agent["rack"] = racks_by_host.get(agent["host"], agent["rack"])
 
 
 def make_removal(kind: str, item: Any) -> dict[str, Any]:

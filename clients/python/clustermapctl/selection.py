@@ -2,7 +2,8 @@
 
 from typing import Any
 
-from clustermapctl import values, writes
+from clustermap import RefusedError, RejectedError, UnavailableError, UnknownOutcomeError
+from clustermapctl import output, values, writes
 from clustermapctl.arguments import DAEMON_IDS
 from clustermapctl.operation import Argument, Invocation, UsageError
 
@@ -34,11 +35,15 @@ def _find_selected_location(invocation: Invocation) -> tuple[str, str] | None:
     return locations[0] if locations else None
 
 
-def list_selected_ids(invocation: Invocation) -> list[int]:
+def _list_all_selected_ids(invocation: Invocation) -> list[int]:
     if not (location := _find_selected_location(invocation)):
         return list(dict.fromkeys(invocation.options.id))
-    ids = [daemon["id"] for daemon in _list_location_daemons(invocation, *location)]
-    if len(ids) > values.MAX_BATCH_SIZE:
+    return [daemon["id"] for daemon in _list_location_daemons(invocation, *location)]
+
+
+def list_selected_ids(invocation: Invocation) -> list[int]:
+    """For an operation that needs them in one request."""
+    if len(ids := _list_all_selected_ids(invocation)) > values.MAX_BATCH_SIZE:
         raise UsageError(f"the selection has {len(ids)} daemons, and one request takes {values.MAX_BATCH_SIZE}")
     return ids
 
@@ -67,31 +72,47 @@ def _list_earlier_ids(invocation: Invocation) -> list[int]:
 
 def run_command(invocation: Invocation) -> Any:
     try:
-        invocation.options.id = list_selected_ids(invocation)
+        ids = _list_all_selected_ids(invocation)
     except _EmptyLocationError:
-        if not (earlier_ids := _list_earlier_ids(invocation)):
+        if not (ids := _list_earlier_ids(invocation)):
             raise
-        invocation.options.id = earlier_ids
-    return writes.run_daemon_command(invocation)
+    return _submit_in_batches(invocation, [writes.build_command(invocation, id=daemon_id) for daemon_id in ids])
 
 
 def confirm_stopped_daemons(invocation: Invocation) -> Any:
-    """A site may need several batches. Returns the result of the last."""
-    options = invocation.options
     commands = [
         writes.build_command(invocation, id=daemon_id, up_from_epoch=epoch)
         for daemon_id, epoch in _read_boot_epochs(invocation).items()
     ]
-    size = values.MAX_BATCH_SIZE
+    return _submit_in_batches(invocation, commands)
+
+
+def _submit_in_batches(invocation: Invocation, commands: list[Any]) -> Any:
+    """A site may need several batches, which the guards judge one after the other. Returns the result of the last."""
+    options, size = invocation.options, values.MAX_BATCH_SIZE
     batches = [writes.combine_commands(commands[index:index + size]) for index in range(0, len(commands), size)]
-    if len(batches) > 1 and options.request_id:
+    if len(batches) == 1:
+        return writes.submit_and_wait(invocation, batches[0])
+    if options.request_id:
         raise UsageError(f"--request-id names one request, and {len(commands)} daemons need {len(batches)}")
-    if not options.dry_run:
+    if options.dry_run:
+        output.print_diagnostic(f"warning: each of {len(batches)} batches is previewed alone, and this shows the last")
+    else:
         writes.confirm_commands(invocation, commands)
         options.yes = True
-    for batch in batches[:-1]:
-        writes.submit_command(invocation, batch)
-    return writes.submit_and_wait(invocation, batches[-1])
+    applied_count = 0
+    try:
+        for batch in batches[:-1]:
+            writes.submit_command(invocation, batch)
+            applied_count += size
+        return writes.submit_and_wait(invocation, batches[-1])
+    except (RefusedError, RejectedError, UnavailableError, UnknownOutcomeError):
+        if not options.dry_run:
+            invocation.is_partly_applied = applied_count > 0
+            invocation.recovery_hint = (
+                f"at least the first {applied_count} of {len(commands)} daemons are changed; repeat the command"
+            )
+        raise
 
 
 def _read_boot_epochs(invocation: Invocation) -> dict[int, int]:

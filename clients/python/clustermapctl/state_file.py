@@ -35,11 +35,14 @@ STATE_FIELDS = {
     "agent": Fields("public_key", "rack needs_session_proofs"),
     "capacity_threshold": Fields("", "nearly_full_percent move_limit_percent full_percent"),
     "client": Fields("public_keys pools", "sections"),
+    "blocklist": Fields("address", "expires_at_ms"),
 }
-_FIELD_NAMES = {
-    kind: [*RECORD_KINDS[kind].identity_fields, *" ".join(fields).split()] for kind, fields in STATE_FIELDS.items()
-}
-_INTEGER_FIELDS = "id pg pg_count size min_size copies_per_site quota_bytes placement_version".split()
+# A file only adds fences of addresses, so that an old one lifts none.
+EXPORTED_KINDS = [kind for kind in STATE_FIELDS if kind != "blocklist"]
+_SECTION_NAMES = {kind: f"{kind}s" for kind in STATE_FIELDS} | {"blocklist": "blocklist"}
+_IDENTITY_FIELDS = {kind: RECORD_KINDS[kind].identity_fields for kind in STATE_FIELDS} | {"blocklist": ()}
+_FIELD_NAMES = {kind: [*_IDENTITY_FIELDS[kind], *" ".join(fields).split()] for kind, fields in STATE_FIELDS.items()}
+_INTEGER_FIELDS = "id pg pg_count size min_size copies_per_site quota_bytes placement_version expires_at_ms".split()
 _INTEGER_FIELDS += STATE_FIELDS["capacity_threshold"].optional.split()
 # The service checks the values. Every other field is a string.
 _FIELD_TYPES: dict[str, tuple[type, ...]] = {
@@ -60,7 +63,7 @@ def select_fields(kind: str, item: Any) -> dict[str, Any]:
 def format_state(state: State, notes: list[str]) -> str:
     """Has one item on each line, for version control."""
     sections = {NOTES_KEY: notes} if notes else {}
-    sections |= {f"{kind}s": list(state[kind].values()) for kind in STATE_FIELDS if kind in state}
+    sections |= {_SECTION_NAMES[kind]: list(state[kind].values()) for kind in STATE_FIELDS if kind in state}
     texts = [
         f'  "{name}": [' + ",".join(f"\n    {json.dumps(item)}" for item in items) + ("\n  ]" if items else "]")
         for name, items in sections.items()
@@ -88,18 +91,19 @@ def _check_item(kind: str, item: Any, required_names: list[str]) -> None:
 
 
 def _parse_section(kind: str, items: Any) -> dict[str, Any]:
+    section = _SECTION_NAMES[kind]
     if not isinstance(items, list):
-        raise ValueError(f"{kind}s must be a list")
-    required_names = [*RECORD_KINDS[kind].identity_fields, *STATE_FIELDS[kind].required.split()]
+        raise ValueError(f"{section} must be a list")
+    required_names = [*_IDENTITY_FIELDS[kind], *STATE_FIELDS[kind].required.split()]
     items_by_name = {}
     names_by_id: dict[int, str] = {}
     for index, item in enumerate(items):
         try:
             _check_item(kind, item, required_names)
         except ValueError as error:
-            raise ValueError(f"{kind}s[{index}]: {error}") from error
+            raise ValueError(f"{section}[{index}]: {error}") from error
         if (name := format_record_name(kind, item)) in items_by_name:
-            raise ValueError(f"{kind}s[{index}]: {name} is listed twice")
+            raise ValueError(f"{section}[{index}]: {name} is listed twice")
         if kind == "pool" and item.get("id") is not None and names_by_id.setdefault(item["id"], name) != name:
             raise ValueError(f"pools[{index}]: {name} has the id {item['id']} of {names_by_id[item['id']]}")
         items_by_name[name] = item
@@ -107,7 +111,7 @@ def _parse_section(kind: str, items: Any) -> dict[str, Any]:
 
 
 def read_state(path: str) -> State:
-    kinds_by_section = {f"{kind}s": kind for kind in STATE_FIELDS}
+    kinds_by_section = {section: kind for kind, section in _SECTION_NAMES.items()}
     try:
         document = JSON_DECODER.decode(read_text(path))
         if not isinstance(document, dict):

@@ -1,11 +1,14 @@
 """Derives the commands that take the map to a desired state."""
 
+import time
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
+from clustermap.transport import generate_request_id
+from clustermapctl.command_files import split_requests
 from clustermapctl.operation import UsageError
 from clustermapctl.output import format_count
-from clustermapctl.record_commands import is_set_explicitly, make_removal, plan_write
+from clustermapctl.record_commands import REMOVED_KEY, is_set_explicitly, make_removal, plan_write
 from clustermapctl.record_names import format_record_name
 from clustermapctl.state_file import State, select_fields
 
@@ -25,6 +28,17 @@ _DEFAULT_VALUES = {
     "copies_per_site": 0,
     "object_hash": "xxh64",
 }
+# An item omits these while they are unset, but a file that omitted them would not manage them.
+_UNSET_VALUES: dict[str, dict[str, Any]] = {
+    "pool": {"sites": None, "copies_per_site": None, "object_hash": "xxh64"},
+    "override": {"pinned": False},
+    "relay": {"rack": None},
+    "agent": {"rack": None, "needs_session_proofs": False},
+    "client": {"sections": None},
+}
+# The cluster's clock sets the expiry of a fence, and the local one its TTL.
+_EXPIRY_TOLERANCE_MS = 60_000
+_MAX_FENCE_TTL_MS = 315_360_000_000
 
 
 class Step(NamedTuple):
@@ -34,6 +48,7 @@ class Step(NamedTuple):
     command: Any
     warning: str = ""
     needs_confirmation: bool = False
+    is_pruning: bool = False
 
     @property
     def deletes_pool(self) -> bool:
@@ -41,12 +56,19 @@ class Step(NamedTuple):
 
 
 def _convert_item(kind: str, item: Any) -> dict[str, Any]:
-    fields = select_fields(kind, item)
+    fields = select_fields(kind, _UNSET_VALUES.get(kind, {}) | item)
+    if kind == "daemon" and item["public_key"] == REMOVED_KEY:
+        fields["public_key"] = None
     if kind == "daemon" and not item["in"] and item["mark_in_on_boot"]:
         # The service has marked it out, or it has never booted. Neither is the operator's choice.
         del fields["in"]
         fields |= {"in": True} if item["up_from_epoch"] else {}
     return fields
+
+
+def has_instance_state(item: Any) -> bool:
+    """Whether the item of a client has an assignment or an attachment, which no file changes."""
+    return item.get("instance_ids") is not None or bool(item.get("namespaces"))
 
 
 def _list_used_racks(items: State) -> set[str]:
@@ -115,18 +137,40 @@ class _Planner:
         self._sites = {item["rack"]: item["site"] for item in desired.get("rack", {}).values()}
 
     def rename_pools(self) -> Iterator[Step]:
-        for name, new_name in self._new_pool_names.items():
-            yield Step(f"pool {new_name}", {"type": "pool.update", "name": name, "new_name": new_name})
+        """A pool takes the name of another after that one's rename. A temporary name breaks a cycle."""
+        pending_names = dict(self._new_pool_names)
+        while pending_names:
+            name = next((name for name in pending_names if pending_names[name] not in pending_names), None)
+            name = name or next(iter(pending_names))
+            new_name = final_name = pending_names.pop(name)
+            if final_name in pending_names:
+                new_name = generate_request_id()
+                pending_names[new_name] = final_name
+            yield Step(f"pool {final_name}", {"type": "pool.update", "name": name, "new_name": new_name})
+
+    def add_fences(self) -> Iterator[Step]:
+        for name, desired in self._desired.get("blocklist", {}).items():
+            expiry_ms, now_ms = desired.get("expires_at_ms"), time.time() * 1000
+            if expiry_ms and expiry_ms <= now_ms:
+                continue
+            expiry_ms = expiry_ms if expiry_ms and expiry_ms < now_ms + _MAX_FENCE_TTL_MS else None
+            if (item := self._items["blocklist"].get(name)) and (
+                not item["expires_at_ms"] or (expiry_ms and item["expires_at_ms"] + _EXPIRY_TOLERANCE_MS >= expiry_ms)
+            ):
+                continue
+            yield Step(name, plan_write("blocklist", desired | {"expires_at_ms": expiry_ms}, None)[0])
 
     def remove_records(self, *kinds: str) -> Iterator[Step]:
         for kind in kinds:
             items = self._items[kind] if kind in self._desired else {}
             extra_items = {name: item for name, item in items.items() if name not in self._desired[kind]}
             for name in select_desired_state(self._items | {kind: extra_items})[kind] if extra_items else ():
+                if kind == "client" and has_instance_state(extra_items[name]):
+                    continue
                 command = make_removal(kind, extra_items[name])
                 # Meanwhile, an orchestrator may create a client of that name, or an operator a pool.
                 condition = {"if_version": extra_items[name]["version"]} if kind in ("client", "pool") else {}
-                yield Step(name, command | condition)
+                yield Step(name, command | condition, is_pruning=True)
 
     def move_racks(self, are_used: bool) -> Iterator[Step]:
         """A rack can get a site only while it has a daemon, a relay or an agent."""
@@ -167,6 +211,12 @@ class _Planner:
                 for command in self._plan_record(kind, name, desired):
                     yield self._make_step(kind, name, self._add_site(command))
 
+    def reduces_capacity(self, step: Step) -> bool:
+        """The guards permit such a step only after those that add capacity, or that move a pool off the daemon."""
+        item = self._items.get("daemon", {}).get(step.record_name)
+        is_lighter = item and step.command["type"] == "daemon.reweight" and step.command["weight"] < item["weight"]
+        return bool(is_lighter or (item and step.command["type"] == "daemon.mark_out"))
+
     def _make_step(self, kind: str, name: str, command: Any) -> Step:
         item = self._items[kind].get(name, {})
         if command["type"] == "client.grant":
@@ -185,9 +235,17 @@ class _Planner:
     def _describe_deleted_overrides(self, update: Any) -> str:
         if update.keys().isdisjoint({"size", *_RULE_FIELDS}):
             return ""
+        listed_items = self._desired.get("override", {})
+        for name, item in listed_items.items():
+            if item["pool"] == update["name"] and len(item["daemons"]) != update.get("size", len(item["daemons"])):
+                raise UsageError(
+                    f"{name} has {format_count(len(item['daemons']), 'daemon')}, but the new size of its pool is "
+                    f"{update['size']}; give each override of the pool that many, with -1 for one that placement "
+                    "chooses, or remove them from the file"
+                )
         count = sum(
-            item["pool"] == update["name"] and name not in self._desired.get("override", {})
-            and ("size" in update or not item.get("pinned"))
+            item["pool"] == update["name"]
+            and (name not in listed_items if "size" in update else not item.get("pinned"))
             for name, item in self._items["override"].items()
         )
         overrides = f"{format_count(count, 'override')} of pool {update['name']}"
@@ -216,10 +274,28 @@ class _Planner:
         return key_commands + plan_write(kind, current | differences, current)
 
 
+def _mark_divided_resizes(steps: list[Step]) -> list[Step]:
+    """A new size deletes the pool's overrides, which is atomic only with those that the same batch sets again."""
+    marked_steps: list[Step] = []
+    for batch in split_requests(steps, lambda step: step.command):
+        later_steps = steps[len(marked_steps) + len(batch):]
+        for step in batch:
+            if step.command["type"] == "pool.update" and "size" in step.command:
+                name = step.command["name"]
+                commands = (later.command for later in later_steps if later.command["type"] == "override.set")
+                if count := sum(command["pool"] == name for command in commands):
+                    text = f"the new size deletes {format_count(count, 'override')} of pool {name} until a later batch"
+                    warning = "; ".join(filter(None, [step.warning, f"{text} sets them again"]))
+                    step = step._replace(warning=warning, needs_confirmation=True)
+            marked_steps.append(step)
+    return marked_steps
+
+
 def plan_steps(desired: State, items: State, prunes: bool) -> list[Step]:
     """Modifies `items`, those of the map. A record is written after those it refers to, and deleted before them."""
     planner = _Planner(desired, items)
-    return [
+    steps = [
+        *planner.add_fences(),
         *planner.rename_pools(),
         *planner.write_records("capacity_threshold"),
         *(planner.remove_records(*_DEPENDENT_KINDS, "rack") if prunes else ()),
@@ -228,5 +304,7 @@ def plan_steps(desired: State, items: State, prunes: bool) -> list[Step]:
         *planner.write_records("daemon", "relay", "agent"),
         *planner.move_racks(are_used=False),
         *planner.write_records("pool", *_DEPENDENT_KINDS),
-        *(planner.remove_records("pool", "daemon", "relay", "agent", "capacity_threshold") if prunes else ()),
     ]
+    steps.sort(key=planner.reduces_capacity)
+    steps += planner.remove_records("pool", "daemon", "relay", "agent", "capacity_threshold") if prunes else ()
+    return _mark_divided_resizes(steps)

@@ -174,7 +174,7 @@ def _check_plan(invocation: Invocation, plan: UndoPlan, pool_ids: dict[str, int]
     _check_no_pool_deleted(client, plan.commands)
     preview = _check_no_side_effect(client, plan, options.force)
     _check_pool_ids(client, plan.commands, pool_ids)
-    check_restored_items(plan, preview)
+    check_restored_items(plan, preview, functools.partial(_preview_commands, client))
 
     @functools.cache
     def get_commit_delay_ms(version: int) -> int:

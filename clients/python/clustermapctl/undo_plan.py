@@ -6,10 +6,12 @@ from typing import Any, NamedTuple
 from clustermap import Client, NotFoundError, RefusedError
 from clustermapctl import epochs, output
 from clustermapctl.command_files import flatten_commands
+from clustermapctl.declarations import read_declarations
 from clustermapctl.operation import UsageError
 from clustermapctl.pool_renames import apply_renames, has_pool_name, is_pool_rename
 from clustermapctl.record_commands import make_removal, plan_write
 from clustermapctl.record_names import RECORD_KINDS, convert_maintenance, format_changed_name, format_record_name
+from clustermapctl.undo_cleanup import read_deferred_deletions
 
 # The kinds of which a command may write records that it does not name.
 _AFFECTED_KINDS = {
@@ -243,10 +245,15 @@ def plan_undo(client: Client, log_index: int) -> UndoPlan:
         raise UsageError(f"command {log_index} was rejected, so it changed nothing")
     if (commands := parse_commands(result)) is None or result["principal"] == "@controller":
         raise UsageError(f"command {log_index} is internal, or its body is trimmed or redacted")
+    command_types = {declaration["type"] for declaration in read_declarations()["commands"].values()}
     for command in commands:
         if reason := _IRREVERSIBLE_TYPES.get(command["type"]):
             raise UsageError(f"{command['type']} cannot be undone: {reason}")
+        if command["type"] not in command_types:
+            raise UsageError(f"{command['type']} cannot be undone: it is a cluster operation")
     changes = _read_own_changes(client, result)
+    if "override" in list_targets(commands):
+        changes += read_deferred_deletions(client, result)
     changes = sorted((change for change in changes if not epochs.is_unchanged(change)), key=_get_order)
     retired_disks = _read_retired_disks(client, result)
     _check_daemons_restorable(commands, changes, retired_disks)

@@ -8,7 +8,7 @@ from clustermapctl import output
 from clustermapctl.operation import UsageError
 from clustermapctl.pool_renames import is_pool_rename
 from clustermapctl.record_names import format_changed_name, format_record_name
-from clustermapctl.undo_plan import UndoPlan
+from clustermapctl.undo_plan import UndoPlan, list_targets
 
 # Every other field must be restored, also one of a later release. These are the state that the service sets itself,
 # and the names of pools that the record's key already identifies.
@@ -27,14 +27,26 @@ def _normalize_item(item: Any, new_pool_names: dict[str, str]) -> dict[str, Any]
     return fields | {"existence": item is not None, "pools": grants, "expires_at_ms": bool(fields.get("expires_at_ms"))}
 
 
-def check_restored_items(plan: UndoPlan, preview: Any) -> None:
-    """Raises UsageError if `preview` shows that a record of `plan` would differ from its earlier item."""
+def _read_previewed_items(plan: UndoPlan, preview: Any, preview_commands: Callable[[list[Any]], Any]) -> dict[str, Any]:
+    """A long preview is truncated, so the commands of the records that it omits are previewed again by themselves."""
     items_by_key = {change["key"]: change["item"] for change in preview["changes"]}
-    is_truncated = len(items_by_key) < preview["change_count"]
+    while len(preview["changes"]) < preview["change_count"]:
+        names = {format_changed_name(change) for change in plan.changes if change["key"] not in items_by_key}
+        if not names:
+            break
+        targets, known_count = names | {name.split()[0] for name in names}, len(items_by_key)
+        preview = preview_commands([command for command in plan.commands if list_targets([command]) & targets])
+        items_by_key = {change["key"]: change["item"] for change in preview["changes"]} | items_by_key
+        if len(items_by_key) == known_count and len(preview["changes"]) < preview["change_count"]:
+            raise UsageError(f"no dry run shows that {output.format_names(sorted(names))} would be restored")
+    return items_by_key
+
+
+def check_restored_items(plan: UndoPlan, preview: Any, preview_commands: Callable[[list[Any]], Any]) -> None:
+    """Raises UsageError if `preview` shows that a record of `plan` would differ from its earlier item."""
+    items_by_key = _read_previewed_items(plan, preview, preview_commands)
     new_pool_names = {command["name"]: command["new_name"] for command in filter(is_pool_rename, plan.commands)}
     for change in plan.changes:
-        if is_truncated and change["key"] not in items_by_key:
-            continue
         expected = _normalize_item(change["previous_item"], new_pool_names)
         actual = _normalize_item(items_by_key.get(change["key"], change["item"]), {})
         if names := sorted(name for name in expected | actual if expected.get(name) != actual.get(name)):

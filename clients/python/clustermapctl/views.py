@@ -26,7 +26,7 @@ def render_result(result: Any) -> list[str]:
         return _render_preview(result)
     lines = [f"applied in epoch {result['epoch']} (log index {result['log_index']}, request id {result['request_id']})"]
     lines += [f"snapshot ids: {' '.join(map(str, result['snapshot_ids']))}"] if "snapshot_ids" in result else []
-    lines += _render_deleted_overrides(result)
+    lines += render_deleted_overrides(result)
     return lines + (render_barrier(result["barrier"]) if "barrier" in result else [])
 
 
@@ -46,7 +46,7 @@ def render_import(result: Any) -> list[str]:
         return [f"incomplete: the map lacks {format_count(len(result['missing_records']), 'record')} of this file"]
     resumed = f" ({result['resumed_count']} by an earlier run)" if result["resumed_count"] else ""
     summary = f"applied {format_count(result['command_count'], 'command')}{resumed}, up to epoch {result['epoch']}"
-    return [summary, *_render_deleted_overrides(result)]
+    return [summary, *render_deleted_overrides(result)]
 
 
 def render_tombstones(document: Any) -> list[str]:
@@ -195,7 +195,7 @@ def _render_preview(preview: Any) -> list[str]:
     return [*map(_render_change, preview["changes"]), summary]
 
 
-def _render_deleted_overrides(result: Any) -> list[str]:
+def render_deleted_overrides(result: Any) -> list[str]:
     if not result.get("deleted_override_count"):
         return []
     overrides, count = result["deleted_overrides"], result["deleted_override_count"]

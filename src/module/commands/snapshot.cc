@@ -24,6 +24,9 @@ Result<fb::SnapshotCounterT> load_command_counter(const RecordReader& records, c
   RETURN_IF_ERROR(pool);
   fb::SnapshotCounterT counter = load_snapshot_counter(records, (*pool)->id());
   RETURN_IF_ERROR(check_version(command, counter.version));
+  // This hash marks a pool from Ceph, whose dumps do not bound the used ids: CephFS allocates its own.
+  if ((*pool)->object_hash() == fb::ObjectHash::Rjenkins)
+    counter.last_id = std::max(counter.last_id, kMaxImportedSnapshotId);
   return counter;
 }
 

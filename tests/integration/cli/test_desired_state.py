@@ -3,10 +3,14 @@
 import copy
 import json
 import os
+import time
 
 import pytest
 
+from clustermap import RejectedError
 from clustermap.subscriber import Credentials
+from clustermapctl import epochs
+from clustermapctl.command_line import parse_command_line
 from harness.clustermapctl import Clustermapctl
 from harness.subscribers import encode_public_key
 from harness.tokens import create_token
@@ -79,7 +83,6 @@ def test_edits_of_every_kind_are_applied(ctl):
     state["relays"][0]["rack"] = None
     assert 'pool.update name="volumes" new_name="disks"' in run_with_state(ctl, "diff --prune", state, 12).stdout
     run_with_state(ctl, "apply --prune --yes", state)
-    del state["clients"][0]["sections"], state["relays"][0]["rack"]
     assert export_state(ctl) == state
 
 
@@ -208,3 +211,166 @@ def test_flag_and_maintenance_of_one_host_end_independently(ctl):
     assert list_flags() == [("host:host2", True)]
     ctl.run_command("maintenance exit --host host2 --force")
     run_with_state(ctl, "diff --prune", state)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        {"type": "pool.update", "name": "volumes", "sites": ["site0", "site1", "site2"]},
+        {"type": "pool.update", "name": "volumes", "copies_per_site": 2},
+        {"type": "override.set", "pool": "volumes", "pg": 1, "daemons": [0, 4, 8], "pinned": True},
+        {"type": "relay.add", "name": "plain", "address": "127.0.0.1:2", "rack": "rack0"},
+        {"type": "agent.add", "host": "plain", "public_key": KEY, "rack": "rack0"},
+        {"type": "client.grant", "name": "plain", "public_keys": [KEY], "pools": {}, "sections": ["pools"]},
+    ],
+    ids=lambda command: f"{command['type']}-{list(command)[-1]}",
+)
+def test_drift_of_a_field_that_was_unset_is_reported_and_reverted(ctl, command):
+    state = {
+        "relays": [{"name": "plain", "address": "127.0.0.1:2"}],
+        "agents": [{"host": "plain", "public_key": KEY}],
+        "clients": [{"name": "plain", "public_keys": [KEY], "pools": {}}],
+    }
+    run_with_state(ctl, "apply", state)
+    state = export_state(ctl)
+    ctl.cluster.apply_command(command | {"force": True})
+    run_with_state(ctl, "diff", state, 12)
+    run_with_state(ctl, "apply --force", state)
+    assert export_state(ctl) == state
+
+
+def test_new_size_that_contradicts_a_listed_override_changes_nothing(ctl):
+    expected, state = export_state(ctl), export_state(ctl)
+    state["pools"][0]["size"] = 4
+    for operation in ("diff", "apply --yes"):
+        assert "override volumes 1 has 3 daemons" in run_with_state(ctl, operation, state, 2).stderr
+    assert export_state(ctl) == expected
+
+
+def test_new_size_needs_a_confirmation_if_its_overrides_exceed_the_batch(ctl):
+    pool = {"name": "large", "pg_count": 1024, "size": 2}
+    overrides = [{"pool": "large", "pg": pg, "daemons": [0, 4]} for pg in range(1024)]
+    run_with_state(ctl, "apply", {"pools": [pool], "overrides": overrides})
+    state = {"pools": [pool | {"size": 3}], "overrides": [item | {"daemons": [0, 4, -1]} for item in overrides]}
+    assert "deletes 25 overrides of pool large until a later batch" in run_with_state(ctl, "apply", state, 2).stderr
+    run_with_state(ctl, "apply --yes", state)
+    run_with_state(ctl, "diff", state)
+
+
+def test_listed_override_that_a_new_rule_deletes_is_announced_and_listed_after_the_failure(ctl):
+    ctl.run_command("override set volumes 2 0,2,4")
+    state = export_state(ctl)
+    state["pools"][0]["failure_domain"] = "rack"
+    assert "deletes each that breaks it among 2 overrides" in run_with_state(ctl, "diff", state, 12).stdout
+    assert "deleted 1 override:" in run_with_state(ctl, "apply", state, 4).stderr
+
+
+@pytest.mark.parametrize("section", ["overrides", "flags", "relays", "attributes"])
+def test_every_deletion_of_prune_needs_a_confirmation(ctl, section):
+    expected = export_state(ctl)
+    assert "--prune deletes" in run_with_state(ctl, "apply --prune", {section: []}, 2).stderr
+    assert export_state(ctl) == expected
+
+
+def test_no_file_admits_the_instances_that_an_assignment_has_fenced(ctl):
+    ctl.run_command("client assign backup successor")
+    assert "keeps client backup" in run_with_state(ctl, "apply --prune --yes", {"clients": []}).stderr
+    assert ctl.get_json("client show backup")["item"]["instance_ids"] == ["successor"]
+    ctl.run_command("client revoke backup --yes")
+    assert "give it a new key" in run_with_state(ctl, "apply --yes --force", STATE, 2).stderr
+    ctl.run_command("client show backup", 7)
+    run_with_state(ctl, "apply", {"clients": [STATE["clients"][0] | {"public_keys": [generate_key()]}]})
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        {"type": "relay.remove", "name": "edge"},
+        {"type": "agent.remove", "host": "compute1"},
+        {"type": "client.revoke", "name": "backup"},
+        {"type": "client.set_keys", "name": "backup", "public_keys": [generate_key()]},
+    ],
+    ids=lambda command: command["type"],
+)
+def test_revoked_credential_returns_only_after_a_confirmation(ctl, command):
+    state = export_state(ctl)
+    ctl.cluster.apply_command(command)
+    expected = export_state(ctl)
+    assert "has revoked" in run_with_state(ctl, "apply", state, 2).stderr
+    assert export_state(ctl) == expected
+    run_with_state(ctl, "apply --yes", state)
+    assert export_state(ctl) == state
+
+
+def test_revocation_before_the_searched_epochs_needs_a_confirmation(ctl, monkeypatch):
+    ctl.run_command("client revoke backup --yes")
+    ctl.run_command("flag set noin cluster")
+    monkeypatch.setattr(epochs, "DEFAULT_LOOKBACK", 1)
+    (file := ctl.cluster.directory / "state.json").write_text(json.dumps(STATE))
+    invocation = parse_command_line(["apply", str(file), "--config", str(ctl.cluster.client_config_file)])
+    with pytest.raises(RejectedError, match="client backup may have been revoked earlier"):
+        invocation.operation.run(invocation)
+    invocation.options.yes = True
+    assert invocation.operation.run(invocation)["status"] == "applied"
+
+
+def test_removed_daemon_key_counts_as_missing(ctl):
+    state = {"daemons": [STATE["daemons"][0] | {"public_key": KEY}]}
+    run_with_state(ctl, "apply", state)
+    ctl.cluster.apply_command({"type": "daemon.set_key", "id": 0, "force": True})
+    assert export_state(ctl)["daemons"][0]["public_key"] is None
+    run_with_state(ctl, "apply", state)
+    assert export_state(ctl)["daemons"][0]["public_key"] == KEY
+
+
+def test_file_adds_fences_of_addresses_and_lifts_none(ctl):
+    ctl.run_command("blocklist add 192.0.2.1")
+    expiry_ms = int(time.time() * 1000) + 3_600_000
+    fences = [{"address": "192.0.2.1", "expires_at_ms": expiry_ms}, {"address": "192.0.2.2", "expires_at_ms": 1}]
+    run_with_state(ctl, "apply", {"blocklist": [*fences, {"address": "192.0.2.3", "expires_at_ms": expiry_ms}]})
+    run_with_state(ctl, "apply --prune --yes", {"blocklist": []})
+    expiries = {item["address"]: item["expires_at_ms"] for item in ctl.get_json("blocklist list")["items"]}
+    assert len(expiries) == 2 and not expiries["192.0.2.1"] and expiries["192.0.2.3"] >= expiry_ms
+
+
+def test_pools_exchange_their_names(ctl):
+    pools = export_state(ctl)["pools"]
+    state = {"pools": [pool | {"name": other["name"]} for pool, other in zip(pools, reversed(pools))]}
+    run_with_state(ctl, "apply", state)
+    assert export_state(ctl)["pools"] == state["pools"]
+
+
+def test_capacity_is_added_before_any_is_removed(ctl):
+    old_daemons = [item | {"in": False} for item in STATE["daemons"]]
+    new_daemons = [item | {"id": item["id"] + 100, "host": f"new-{item['host']}"} for item in STATE["daemons"]]
+    lines = run_with_state(ctl, "diff", {"daemons": old_daemons + new_daemons}, 12).stdout.splitlines()
+    assert [line.startswith("daemon.mark_out") for line in lines] == [False] * 24 + [True] * 12
+
+
+def test_export_after_a_host_move_applies_to_another_cluster(ctl, create_cluster):
+    ctl.cluster.apply_command({"type": "agent.add", "host": "host0", "rack": "rack0", "public_key": KEY})
+    ctl.cluster.apply_command({"type": "host.move", "host": "host0", "rack": "rack3", "site": "site0"})
+    state = export_state(ctl)
+    run_with_state(ctl, "diff", state)
+    run_with_state(Clustermapctl(create_cluster(member_count=1)), "apply", state)
+
+
+def test_export_omits_the_grants_of_a_pool_that_is_being_deleted(ctl):
+    clients = [{"name": f"vm-{index}", "public_keys": [KEY], "pools": {"archive": "rw"}} for index in range(12_000)]
+    run_with_state(ctl, "apply", {"clients": clients})
+    ctl.run_command("pool delete archive --confirm archive --force")
+    assert {name for item in export_state(ctl)["clients"] for name in item["pools"]} == {"volumes"}
+
+
+def test_site_with_more_daemons_than_one_request_can_change(ctl):
+    daemons = [
+        {"id": 100 + index, "host": f"big{index // 20}", "rack": f"big{index // 200}", "weight": 1, "in": True}
+        for index in range(8000)
+    ]
+    run_with_state(ctl, "apply", {"daemons": daemons})
+    state = {"racks": [{"rack": f"big{index}", "site": "big"} for index in range(40)]}
+    run_with_state(ctl, "apply", state)
+    run_with_state(ctl, "diff", state)
+    assert "--request-id names one request" in ctl.run_command("daemon mark-out --site big --request-id x", 2).stderr
+    ctl.run_command("daemon mark-out --site big --force")
+    assert [item["in"] for item in export_state(ctl)["daemons"]] == [True] * 12 + [False] * 8000

@@ -7,7 +7,7 @@ import re
 
 import pytest
 
-from clustermap import Client
+from clustermap import Client, UnknownOutcomeError
 from clustermapctl import bulk_import
 from clustermapctl.command_line import parse_command_line
 from harness import wait_until
@@ -252,6 +252,21 @@ def run_import_with_interruption(ctl, monkeypatch, command, batch_count, is_last
         patch.setenv("CLUSTERMAP_CONFIG", ctl.environment["CLUSTERMAP_CONFIG"])
         patch.setattr(Client, "send_write", send_or_interrupt)
         return bulk_import.import_file(parse_command_line(command.split()))
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_import_succeeds_if_only_its_closing_has_an_unknown_outcome(ctl, tmp_path, prefix, monkeypatch, is_committed):
+    def lose_response(body):
+        if is_committed:
+            ctl.cluster.apply_command(body)
+        raise UnknownOutcomeError({"error": {"code": "timeout", "message": "no answer"}})
+
+    command = f"import {write_commands(tmp_path, make_attributes(prefix, 2))}"
+    summary = run_import_with_interruption(ctl, monkeypatch, command, 1, interrupt=lose_response)
+    assert summary["status"] == "applied"
+    overwrite_attributes(ctl, prefix, 2)
+    assert ctl.get_json(f"{command} --request-id {summary['request_id']}")["resumed_count"] == 2
+    assert list_values(ctl, prefix) == ["later"] * 2
 
 
 def test_interrupted_import_resumes_after_a_file_that_has_all_its_applied_batches(ctl, tmp_path, prefix, monkeypatch):

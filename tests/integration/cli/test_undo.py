@@ -113,7 +113,7 @@ def test_undo_names_what_it_cannot_revert(ctl):
         ("pool delete scratch --yes", 0, "pool.delete cannot be undone"),
         ("pool delete scratch --yes", 4, "was rejected"),
         ("flag set noout", 0, "changed no record"),
-        ("budget set --max-records 1000000", 0, "changed no record"),
+        ("budget set --max-records 1000000", 0, "it is a cluster operation"),
     ]:
         assert message in ctl.run_command(f"undo {apply_alone(ctl, command, exit_code)} --yes", 2).stderr
     ctl.run_command("undo 999999 --yes", 7)
