@@ -7,9 +7,9 @@ namespace {
 
 constexpr Duration kLeaderTransferInterval = std::chrono::milliseconds(100);
 
-bool acknowledges_removal(const pb::SubmitAnswer& answer) {
-  return answer.result().kind() == pb::Command::REMOVE_MEMBER && !answer.result().has_error();
-}
+bool acknowledges_removal(const pb::SubmitAnswer& answer) { return is_applied_removal(answer.result()); }
+
+}  // namespace
 
 // If an even number of voters remains, each majority of them is also a majority of the previous configuration.
 bool may_need_removed_member(const Context& context) {
@@ -20,8 +20,6 @@ bool may_need_removed_member(const Context& context) {
   };
   return std::ranges::count_if(context.core.get_configuration().members(), is_remaining_voter) % 2 == 1;
 }
-
-}  // namespace
 
 void Leadership::update_ballot() {
   const bool is_new_ballot = std::exchange(ballot_, context_.core.get_ballot()) != context_.core.get_ballot();

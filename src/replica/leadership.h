@@ -6,6 +6,12 @@
 
 namespace clustermap::replica {
 
+inline bool is_applied_removal(const pb::CommandResult& result) {
+  return result.kind() == pb::Command::REMOVE_MEMBER && !result.has_error();
+}
+// Whether a removal is applied, but a quorum may still need that member. No answer may acknowledge it meanwhile.
+bool may_need_removed_member(const Context& context);
+
 // Owns the Leader for as long as this member leads a ballot, and decides on each Forward: it passes an attempt to the
 // Leader or declines it, at most once, and ignores an attempt that an earlier process may have seen.
 class Leadership {

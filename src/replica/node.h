@@ -102,6 +102,7 @@ class Node {
   const GenerationGuard& get_generation_guard() const { return generation_guard_; }
   const ClaimJudge& get_claim_judge() const { return claim_judge_; }
   const paxos::Core& get_core() const { return *core_; }
+  bool has_unfinished_removal() const { return may_need_removed_member(context_); }
   const SnapshotExchange& get_snapshot_exchange() const { return snapshots_; }
 
  private:

@@ -67,7 +67,7 @@ pb::ReplicaEvent::Results list_results(const store::History& history, Request::L
 }
 
 HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_epoch, CommandIndex last_index,
-                                        const Request& request,
+                                        bool has_unfinished_removal, const Request& request,
                                         const std::shared_ptr<const store::RecoveredEpochs>& recovered_epochs,
                                         store::TimestampIndex& timestamp_index, const store::History& history) {
   pb::ReplicaEvent event;
@@ -87,6 +87,10 @@ HistoryThread::Reply make_history_reply(MemberId member_id, EpochNumber newest_e
     const std::string key =
         store::make_request_key(request.get_result().principal(), request.get_result().request_id());
     if (auto result = history.find_result(key)) *results.add_results() = std::move(*result);
+    if (has_unfinished_removal && std::ranges::any_of(results.results(), is_applied_removal)) {
+      event = make_error_event(make_error(ErrorCode::kUnavailable,
+                                          "a removal is in the log, but a quorum may still need the removed member"));
+    }
   } else {
     event = make_error_event(make_error(ErrorCode::kUnsupportedRequest, "the ReplicaRequest has no known body"));
   }
@@ -203,12 +207,12 @@ void RoleService::read_history(SessionId id, const Request& request) {
   const CommandIndex last_index =
       role_connection.role == pb::ROLE_GATEWAY ? node_.get_synced_command_index() : CommandIndex(UINT64_MAX);
   HistoryThread& thread = role_connection.role == pb::ROLE_RELAY ? relay_history_thread_ : history_thread_;
-  thread.add_read(std::bind_front(make_history_reply, member_id_, newest_epoch, last_index, request, recovered_epochs_,
-                                  std::ref(timestamp_index_)),
-                  [this, id](const google::protobuf::MessageLite& reply) {
-                    if (role_connections_.contains(id))
-                      role_connections_.at(id).channel->connection->send_message(reply);
-                  });
+  thread.add_read(
+      std::bind_front(make_history_reply, member_id_, newest_epoch, last_index, node_.has_unfinished_removal(), request,
+                      recovered_epochs_, std::ref(timestamp_index_)),
+      [this, id](const google::protobuf::MessageLite& reply) {
+        if (role_connections_.contains(id)) role_connections_.at(id).channel->connection->send_message(reply);
+      });
 }
 
 void RoleService::send_backup_chunk(SessionId id, const Request& request,
