@@ -7,7 +7,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from clustermap.subscriber import load_private_key
 from harness import wait_until
@@ -89,10 +89,12 @@ class Tenants:
             public_key, self._private_keys[name] = self._create_key(name)
             store.apply_command("client.grant", name=name, public_keys=[public_key], pools={})
         for name in ("a", "b"):
-            self._start_process(name)
-            self._programs[name] = Client(store, name=name, key_file=store.cluster.directory / f"tenant-{name}.pem")
+            store.cluster.apply_command(self._make_assignment(self._start_process(name)))
+            key_file = store.cluster.directory / f"tenant-{name}.pem"
+            self._programs[name] = Client(store, name=f"{name}/program", key_file=key_file)
         self.volume_writer = "a"
-        commands = [self.make_attachment(*arguments) for arguments in FIXED_ATTACHMENTS]
+        commands = [{"type": "client.assign", "name": "m", "instance_ids": []}]
+        commands += [self.make_attachment(*arguments) for arguments in FIXED_ATTACHMENTS]
         commands += [self.make_attachment("a", "volume", "rw"), self.make_attachment("m", "disk", "rw")]
         self._change_permissions(commands, [*FIXED_ATTACHMENTS, ("a", "volume", "rw")])
         self.migrate_disk()
@@ -128,11 +130,13 @@ class Tenants:
     def fence_instance(self, client_name):
         """Its replacement has the client's permissions."""
         fenced = self.processes["fenced"] = self.processes[client_name]
-        replacement = self._start_process(client_name)
-        for entry in [entry for entry in self.permissions if entry.process == fenced.label]:
-            self.permissions.append(replace(entry, process=replacement.label))
+        held = [entry for entry in self.permissions if entry.process == fenced.label and entry.end_time == math.inf]
         command = {"type": "blocklist.add", "client": client_name, "instance_id": fenced.instance_id}
         self._change_permissions([command], [], lambda entry: entry.process == fenced.label)
+        replacement = self._start_process(client_name)
+        # The writer's successor is the first instance that was already assigned.
+        commands = [self._make_assignment(fenced, replacement), self._make_assignment(replacement)]
+        self._change_permissions(commands, [(client_name, entry.namespace, entry.access) for entry in held])
 
     def request_from_primary(self, process, is_write, name):
         """Repeats the request until the primary of the newest map decides it, and returns whether it was permitted."""
@@ -193,12 +197,18 @@ class Tenants:
         self.processes[client_name] = process
         return process
 
+    def _make_assignment(self, *processes):
+        """object-store-client is a further instance, which may not write to an exclusive namespace."""
+        instance_ids = [*(process.instance_id for process in processes), "program"]
+        return {"type": "client.assign", "name": processes[0].client_name, "instance_ids": instance_ids}
+
     def _change_permissions(self, commands, additions, is_withdrawn=lambda permission: False):
         """One batch and one barrier. `additions` has a client's name, a namespace and an access for each permission."""
         withdrawn = [entry for entry in self.permissions if entry.end_time == math.inf and is_withdrawn(entry)]
         start_time = time.monotonic()
         for client_name, namespace, access in additions:
-            labels = [self.processes[client_name].label, f"program of {client_name}"]
+            labels = [self.processes[client_name].label]
+            labels += [] if namespace in EXCLUSIVE_NAMESPACES else [f"program of {client_name}"]
             self.permissions += [Permission(label, namespace, access, start_time) for label in labels]
         epoch = self.store.apply_command("batch", commands=commands)
         assert self.store.get_json(f"/v1/barrier?epoch={epoch}&pool={POOL_NAME}&timeout_ms=50000")["reached"]
@@ -208,9 +218,10 @@ class Tenants:
 
     def _write_through_program(self, client_name, program):
         """object-store-client retries, so an attempt may have taken effect although the last was denied."""
-        value, start_time = f"v{next(self.store.value_numbers)}", time.monotonic()
-        answer = program.process.exchange_line(f"put volume/0 {value}")
-        outcome = "ok" if answer == "ok" else "unknown"
-        label = f"program of {client_name}"
-        self.requests.append(Request(label, True, "volume/0", value, start_time, time.monotonic(), outcome))
-        assert answer == ("ok" if client_name == self.volume_writer else "denied")
+        for name in ("volume/0", "home-a/0", "home-b/0"):
+            value, start_time = f"v{next(self.store.value_numbers)}", time.monotonic()
+            answer = program.process.exchange_line(f"put {name} {value}")
+            outcome = "ok" if answer == "ok" else "unknown"
+            label = f"program of {client_name}"
+            self.requests.append(Request(label, True, name, value, start_time, time.monotonic(), outcome))
+            assert answer == ("ok" if name == f"home-{client_name}/0" else "denied")

@@ -67,8 +67,14 @@ def test_dead_pg_blocks_only_the_barriers_of_its_pool(store, restarts_member):
 
 def test_dead_pg_blocks_only_the_fences_of_hosts_and_sites_whose_clients_use_it(store):
     store.apply_command("rack.move", rack="rack3", site="east", force=True)
+    # A host without a site may be in any.
+    for host in ("compute", "elsewhere"):
+        store.apply_command("agent.add", host=host, public_key=store.public_key, rack="vm-rack")
+    store.apply_command("rack.move", rack="vm-rack", site="west")
     for name, host in (("neighbor", "host7"), ("vm", "compute")):
-        store.apply_command("client.assign", name=name, instance_ids=["fenced"], host=host)
+        epoch = store.apply_command("client.assign", name=name, instance_ids=["fenced"], host=host)
+    # In an earlier epoch, both may write from any host.
+    assert request_barrier(store, epoch, 50_000)["reached"]
     kill_acting_set(store)
     cli = Clustermapctl(store.cluster)
     cli.run_command("host fence host7 --wait --wait-timeout 60s")
@@ -82,6 +88,40 @@ def test_dead_pg_blocks_only_the_fences_of_hosts_and_sites_whose_clients_use_it(
         epoch = store.apply_command("client.assign", name=name, instance_ids=["successor"], host="elsewhere")
     cli.run_command(f"barrier {epoch} --site east --wait-timeout 60s")
     assert wait_for_decided_barrier(store, epoch, "host=compute") == PENDING_PGS
+
+
+def test_fence_of_a_host_covers_a_writer_that_only_the_cut_off_daemons_see_without_a_location(store):
+    store.apply_command("client.assign", name="neighbor", instance_ids=["first"], host="compute")
+    primary, *_ = daemons = get_acting_daemons(store)
+    with cut_off_from_map(daemons):
+        mark_daemons(store, "daemon.mark_down", daemons)
+        store.apply_command("client.assign", name="vm", instance_ids=["successor"], host="elsewhere")
+        epoch = store.apply_command("host.fence", host="compute")
+        assert store.get_json("/v1/fence-coverage?scope=host:compute")["covered"]
+        wait_until(lambda: not wait_for_decided_barrier(store, epoch, "client=neighbor"), "the other client's barrier")
+        assert wait_for_decided_barrier(store, epoch, "host=compute") == PENDING_PGS
+        write_until_acknowledged(primary, "unlocated")
+
+
+def delete_pool(store, name):
+    return store.apply_command("pool.delete", name=name, confirm=name, force=True)
+
+
+@pytest.mark.parametrize("restarts_member", [False, True])
+def test_barrier_counts_a_deleted_pool_that_cut_off_daemons_still_serve(store, restarts_member):
+    primary, *_ = daemons = get_acting_daemons(store)
+    with cut_off_from_map(daemons):
+        mark_daemons(store, "daemon.mark_down", daemons)
+        delete_pool(store, POOL_NAME)
+        epoch = store.apply_command("client.revoke", name="vm")
+        if restarts_member:
+            store.cluster.members[0].kill()
+            store.cluster.start()
+        wait_until(lambda: not wait_for_decided_barrier(store, epoch, "client=neighbor"), "the other client's barrier")
+        for scope in ("", "client=vm"):
+            assert wait_for_decided_barrier(store, epoch, scope) == PENDING_PGS, scope
+        write_until_acknowledged(primary, "revoked")
+    wait_until(lambda: request_barrier(store, epoch, 4000)["reached"], "the barrier")
 
 
 def test_barrier_with_a_mistyped_name_is_not_reached(store):

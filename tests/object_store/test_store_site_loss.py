@@ -26,7 +26,8 @@ def store(create_cluster):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=4, object_count=6, has_only_agents=True, rack_sizes=[2] * 3, sites=DAEMON_IDS_BY_SITE)
         wait_for_witnesses(store.cluster.members[0], 3)
-        assign_instances(store, ["outdated", store.client.instance_id], "north")
+        for instance_id in (store.client.instance_id, "outdated"):
+            assign_instances(store, [instance_id], "north")
         for site in DAEMON_IDS_BY_SITE:
             assign_instances(store, [site], site)
         store.wait_until_clean()

@@ -57,9 +57,10 @@ def member(open_cluster):
         for stage in ("validate", "apply"):
             cluster.resolve_command(schemas["FlagSet"]["examples"][0] | {"inject": {"kind": "throw", "stage": stage}})
         credentials = grant_client(cluster, "vm-1", {"volumes": "rw"})
+        cluster.apply_command({"type": "client.assign", "name": "vm-1", "instance_ids": [credentials.instance_id]})
         cluster.apply_command(schemas["NamespaceAttach"]["examples"][0])
-        # The features acting_sets and namespaces.
-        connection = send_hello(cluster, member.subscriber_port, credentials, features=1 | 64)
+        # The features acting_sets, client_assignment and namespaces.
+        connection = send_hello(cluster, member.subscriber_port, credentials, features=1 | 4 | 64)
         connection.receive_event()
         yield member
 

@@ -11,6 +11,7 @@ from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
+from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.subscribers import create_daemon, grant_client
 
 EXIT_UNKNOWN_TARGET = 10
@@ -114,6 +115,16 @@ def test_wait_names_a_running_instance_that_has_received_a_false_host(ctl, host,
     assert "'first' of client 'misassigned'" in ctl.run_command(f"{scope} --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
     ctl.run_command("client assign misassigned --none")
     ctl.run_command(f"{scope} --wait")
+
+
+@requires_release
+def test_wait_names_an_instance_that_a_silent_agent_of_the_previous_release_has_admitted(cluster, ctl):
+    with Host(cluster, "old", PREVIOUS_PROGRAM) as old_host:
+        start_writer(old_host, "misplaced", assigned_host="storage").wait_until_attached()
+        target = "/v1/instances?client=misplaced&instance_id=first"
+        wait_until(lambda: cluster.members[0].get(target).json["seen"], "the relay's report")
+        old_host.agent.send_signal(signal.SIGSTOP)
+        assert "'misplaced' on old" in ctl.run_command("host fence old --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
 
 
 @pytest.mark.parametrize("scope", ["host fence host1", "site fence east"])
