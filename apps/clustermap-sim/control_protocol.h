@@ -116,6 +116,7 @@ struct PgReport {
   std::array<DaemonId, 3> complete_ids{};
   EpochNumber epoch = 0;
   EpochNumber last_clean_epoch = 0;
+  uint64_t used_bytes = 0;  // Of the primary's disk.
 };
 
 // For the arrays that are too long to be sent as JSON values.

@@ -69,8 +69,13 @@ void add_cell_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(3U, kRackCount));
   app.add_flag("--placement-clients", options.has_placement_clients, "Grant the clients only topology and pools")
       ->needs("--agents");
-  app.add_flag("--status-reports", options.sends_status_reports, "Every daemon reports its disk and its PGs")
-      ->needs("--agents");
+  app.add_flag("--status-reports,!--no-status-reports", options.sends_status_reports,
+               "Every daemon reports its disk and its PGs")
+      ->needs("--agents")
+      ->take_last();
+  app.add_option("--fullest-disk-percent", options.fullest_disk_percent,
+                 "The usage of the fullest disk in the first status reports")
+      ->check(CLI::Range(1U, 100U));
   app.add_option("--fail-site-at", options.site_failure_seconds,
                  "A site falls silent this many seconds into the load, is fenced and evacuated, and returns")
       ->check(CLI::NonNegativeNumber)

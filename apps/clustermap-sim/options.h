@@ -28,6 +28,9 @@ struct CommandMix {
       "infinite_loop", "deep_recursion", "invalid_map",      "unbounded_allocation", "oversized_output"};
 };
 
+// Up to this usage of the fullest disk, every change of the workload fits.
+inline constexpr uint32_t kDefaultFullestDiskPercent = 70;
+
 // The command line. --help describes each option.
 struct Options {
   std::filesystem::path config_file;
@@ -42,6 +45,7 @@ struct Options {
   uint32_t site_count = 0;
   bool has_placement_clients = false;
   bool sends_status_reports = false;
+  uint32_t fullest_disk_percent = kDefaultFullestDiskPercent;
   uint32_t stalled_count = 0;
   uint32_t cacheless_count = 0;
   bool uses_agents = false;

@@ -20,6 +20,15 @@
 namespace clustermap::sim {
 namespace {
 
+// On nearly full disks, a valid change of placement may not fit.
+void expect_capacity_refusals(Commands& commands) {
+  for (Command& command : commands) {
+    const Outcome& outcome = command.outcome;
+    if (outcome.error_code != "unsafe_change" || outcome.error_message.find("% full") == std::string::npos) continue;
+    command.expectation = outcome.status == CommandStatus::kRefused ? Expectation::kRefused : Expectation::kRejected;
+  }
+}
+
 constexpr size_t kReportsPerDaemon = 3;
 constexpr double kRackReportSeconds = 2;
 constexpr double kRackOutageSeconds = 10;
@@ -59,6 +68,7 @@ class Simulation {
     if (load_->has_abandoned_backlog())
       add_violation(run_.violations, "progress", "the load fell behind its schedule by more than --timeout");
     run_.commands = load_->take_commands();
+    if (options_.fullest_disk_percent > kDefaultFullestDiskPercent) expect_capacity_refusals(run_.commands);
     load_.reset();
     if (options_.rack_failure_seconds) fail_single_daemons();
     collect_results();
@@ -178,7 +188,7 @@ class Simulation {
 
   // wait_until() then renews them.
   void start_status_reports() {
-    status_planner_.emplace();
+    status_planner_.emplace(options_.fullest_disk_percent);
     expect_progress("every daemon has reported its status", [&] {
       const RecordSet records = observer_->get_state().records;
       return std::ranges::all_of(std::views::iota(0U, options_.daemon_count), [&](DaemonId id) {

@@ -1,5 +1,7 @@
 #include "clustermap-sim/status_reports.h"
 
+#include <unordered_map>
+
 #include "clustermap-sim/pool_placements.h"
 #include "clustermap-sim/reference_map.h"
 
@@ -8,8 +10,6 @@ namespace {
 
 constexpr uint32_t kThreadCount = 4;
 constexpr uint64_t kPgBytes = uint64_t{8} << 20;  // A pool of the region stays below the workload's quotas.
-// It does not follow the placement, so it leaves room for the capacity guard to count a returning daemon twice.
-constexpr uint64_t kUsedBytes = uint64_t{1} << 40;
 constexpr uint64_t kCapacityBytes = uint64_t{7} << 40;
 
 void append_pool_reports(std::vector<PgReport>& reports, const PoolPlacements& placements, EpochNumber epoch,
@@ -57,6 +57,15 @@ std::vector<PgReport> StatusPlanner::compute_reports(const EpochState& state) {
   std::vector<PgReport> reports;
   for (auto& part : parts) std::ranges::copy(part.get(), std::back_inserter(reports));
   std::ranges::sort(reports, {}, &PgReport::primary_id);
+  std::unordered_map<DaemonId, uint64_t> copy_counts;
+  uint64_t max_copy_count = 0;
+  for (const PgReport& report : reports) {
+    for (const DaemonId id : std::span(report.complete_ids).first(report.complete_count))
+      max_copy_count = std::max(max_copy_count, ++copy_counts[id]);
+  }
+  if (copy_bytes_ == 0 && max_copy_count > 0)
+    copy_bytes_ = kCapacityBytes / 100 * fullest_disk_percent_ / max_copy_count;
+  for (PgReport& report : reports) report.used_bytes = copy_counts[report.primary_id] * copy_bytes_;
   return reports;
 }
 
@@ -70,8 +79,9 @@ std::vector<PgReport> select_pg_reports(const std::vector<PgReport>& reports, co
 
 std::optional<StatusReport> make_status_report(const std::vector<PgReport>& reports, DaemonId daemon_id) {
   if (reports.empty()) return std::nullopt;
-  StatusReport status{.epoch = reports.front().epoch, .used_bytes = kUsedBytes, .capacity_bytes = kCapacityBytes};
+  StatusReport status{.epoch = reports.front().epoch, .capacity_bytes = kCapacityBytes};
   for (const PgReport& report : std::ranges::equal_range(reports, daemon_id, {}, &PgReport::primary_id)) {
+    status.used_bytes = report.used_bytes;
     if (status.pgs.size() == StatusReport::kMaxPgCount) break;
     status.pgs.push_back(
         {.pool_id = report.pool_id,

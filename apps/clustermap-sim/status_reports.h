@@ -12,15 +12,21 @@ namespace clustermap::sim {
 inline constexpr TimeNs kStatusReportInterval = 4'000'000'000;
 
 // Places every PG once per kStatusReportInterval, on threads of its own. One object does that for all daemons, because
-// one machine cannot keep the PGs of each of thousands. A PG is clean while all its daemons are up.
+// one machine cannot keep the PGs of each of thousands. A PG is clean while all its daemons are up, and its copies
+// follow its placement at once.
 class StatusPlanner {
  public:
+  // The first reports choose the size of a copy so that the fullest disk has this usage.
+  explicit StatusPlanner(uint32_t fullest_disk_percent) : fullest_disk_percent_(fullest_disk_percent) {}
+
   // Never blocks. Returns the reports, in the order of `primary_id`, of an earlier call's `state` once they are ready.
   std::optional<std::vector<PgReport>> poll_reports(const EpochState& state);
 
  private:
   std::vector<PgReport> compute_reports(const EpochState& state);
 
+  const uint32_t fullest_disk_percent_;
+  uint64_t copy_bytes_ = 0;                                       // With the overhead on the disk.
   std::map<PoolId, std::vector<EpochNumber>> last_clean_epochs_;  // By PG.
   TimeNs next_start_time_ = 0;
   std::future<std::vector<PgReport>> result_;

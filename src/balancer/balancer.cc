@@ -148,7 +148,11 @@ class BalancePlanner {
     map::DaemonList ids = table_.list_ids(pg.daemon_indexes);
     const map::DaemonList computed_ids(pg.computed_ids.begin(), pg.computed_ids.end());
     const bool has_moved = count_moved_copies(pool, table_.list_ids(table_.initial_placements.at(pg_index)), ids) > 0;
-    if (count_moved_copies(pool, computed_ids, ids) == 0 && (has_moved || ids[0] == computed_ids[0])) ids.clear();
+    // Without its own override, a PG of a split could inherit another.
+    if (pg.number < map::get_placement_pg_count(pool) && count_moved_copies(pool, computed_ids, ids) == 0 &&
+        (has_moved || ids[0] == computed_ids[0])) {
+      ids.clear();
+    }
     return make_override_change(pool, pg.number, pg.override_record, ids);
   }
 

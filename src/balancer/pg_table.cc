@@ -3,11 +3,24 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "map/keys.h"
 #include "map/record_codec.h"
 
 namespace clustermap::balancer {
+namespace {
+
+// Whether a split places a child of `pg` like `pg`, so that an override would move both.
+bool has_dependent_child(const fb::Pool& pool, uint32_t pg) {
+  if (map::get_placement_pg_count(pool) == pool.pg_count()) return false;
+  for (uint64_t distance = std::bit_ceil(uint64_t{pg} + 1); pg + distance < pool.pg_count(); distance *= 2) {
+    if (pg + distance >= map::get_placement_pg_count(pool)) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 PgTable::PgTable(const ChangedRecords& final_records, const Usage& usage,
                  std::span<const fb::Pool* const> pool_records) {
@@ -85,14 +98,15 @@ void PgTable::place_pg(const ChangedRecords& final_records, const TopologyChange
   pg.uses_version_1 = map::uses_version_1(pool, pg.number);
   pg.daemon_indexes = list_indexes(placement->daemons);
   pg.is_complete = pg.daemon_indexes.size() == pool.size();
-  pg.is_stable = pg.is_complete && placement_pg_count == pool.pg_count() && pool.pinned_pg_count() == 0 &&
-                 placement->temporary_acting.empty();
+  pg.is_stable = pg.is_complete && !has_dependent_child(pool, pg.number) && placement->temporary_acting.empty();
   if (pg.is_stable && placement->up != placement->daemons) {
     pg.is_stable =
         std::ranges::none_of(pg.daemon_indexes, [&](uint32_t index) { return has_failed(*daemons[index].record); });
   }
   if (pg.override_record != nullptr || pg.number >= placement_pg_count)
     pg.is_pinned = map::find_pg_override(records, pool, pg.number)->is_pinned;
+  // A pin is released on the PG that has it.
+  if (pg.is_pinned && pg.number >= placement_pg_count) pg.is_stable = false;
   if (pg.override_record != nullptr || change.may_move_pg(pool, pg.number)) {
     const auto computed_ids = map::select_daemons(change.current, pool, pg.number);
     std::ranges::transform(*computed_ids, std::back_inserter(pg.computed_ids), map::encode_daemon_id);

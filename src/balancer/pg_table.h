@@ -56,7 +56,7 @@ struct PgTable {
     float load = 0;   // Of one copy. See assign_loads().
     // It has `size` daemons, so an override can name them. Otherwise it is listed where the final weights place it.
     bool is_complete = false;
-    // Also, it has no failed daemon and no temporary acting set, and its pool is in no split or conversion.
+    // Also, it has no failed daemon and no temporary acting set, and no other PG of a split would move with it.
     bool is_stable = false;
     bool is_pinned = false;  // By an override.
     bool uses_version_1 = false;

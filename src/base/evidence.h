@@ -40,6 +40,13 @@ enum class ClaimKind : char {
 
   // With kFitsCapacity: hash_key() of a record that only forced commands have written, which is not judged.
   kForcedRecord = 'o',
+  kUnmovedRecord = 'i',  // Likewise, a written record whose fields that place data are unchanged.
+
+  // A permit of the capacity guard has the first two, or one of the others. See map/capacity_state.h.
+  kMoveIndex = 'M',
+  kGuardId = 'I',
+  kCapacityGeneration = 'G',
+  kStrictCapacityGeneration = 'S',
 
   // What native code adds.
   kDeadline = 'd',     // The latest timestamp of the command.

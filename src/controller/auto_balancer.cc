@@ -128,7 +128,7 @@ AutoBalancer::Step AutoBalancer::plan_step(const RecordReader& records, const Us
                                                                    {"pool", change.pool_name},
                                                                    {"pg", change.pg},
                                                                    {"if_version", change.previous_version}});
-    pb::Write& write = *step.query.add_writes();
+    pb::Write& write = *step.writes.Add();
     write.set_key(map::make_override_key(change.pool_id, change.pg));
     if (change.daemons.empty()) continue;
     command["daemons"] = change.daemons;
@@ -144,19 +144,18 @@ void AutoBalancer::check_step(Step step) {
   postponement_start_.reset();
   plan_obstacle_ = std::move(step.obstacle);
   if (step.body.empty()) return;
-  step.query.set_query_id(next_query_id_++);
-  step.query.set_checks_capacity(true);
-  step.query.set_min_epoch(state_.epoch);
-  check_capacity_(step.query, [this, body = std::move(step.body),
-                               interval_number = interval_number_](const pb::ControllerAnswer& answer) {
-    if (interval_number != interval_number_) return;
-    if (!answer.risks().empty()) {
-      plan_obstacle_ = Obstacle{answer.risks(0), "it plans again by itself; if this lasts, add capacity"};
+  auto on_answer = [this, body = std::move(step.body), interval_number = interval_number_](const auto& answer) {
+    if (!answer || interval_number != interval_number_) return;
+    if (!answer->risk.empty()) {
+      plan_obstacle_ = Obstacle{answer->risk, "it plans again by itself; if this lasts, add capacity"};
       return;
     }
     step_body_ = body;
+    step_permit_ = answer->evidence;
     step_deadline_ = now_ + abi::kEvidenceLifetime / 2;
-  });
+  };
+  guard_.judge_command([writes = std::move(step.writes)] { return writes; }, /*is_preview=*/false,
+                       std::move(on_answer));
 }
 
 CommandBodies AutoBalancer::list_steps() const {

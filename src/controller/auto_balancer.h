@@ -1,8 +1,7 @@
 #pragma once
 
-#include <functional>
-
 #include "balancer/balancer.h"
+#include "controller/capacity_guard.h"
 #include "controller/pg_analysis.h"
 #include "controller/types.h"
 #include "net/background_thread.h"
@@ -20,14 +19,12 @@ class AutoBalancer {
     std::chrono::seconds interval{60};
     uint32_t step_percent = 5;
   };
-  // See CapacityGuard::answer_query().
-  using CapacityCheck = std::function<void(const pb::ControllerQuery&, std::function<void(pb::ControllerAnswer)>)>;
 
   // A batch delays the commands behind it, such as fences.
   static constexpr size_t kMaxStepChangeCount = 500;
 
-  AutoBalancer(net::EventLoop& loop, const EpochState& state, Settings settings, CapacityCheck check_capacity)
-      : state_(state), settings_(settings), check_capacity_(std::move(check_capacity)), background_(loop) {}
+  AutoBalancer(net::EventLoop& loop, const EpochState& state, Settings settings, CapacityGuard& guard)
+      : state_(state), settings_(settings), guard_(guard), background_(loop) {}
 
   // Call it for every epoch. `changed_keys` is absent after a snapshot.
   void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys, ServiceTime now);
@@ -37,6 +34,7 @@ class AutoBalancer {
   void advance_time(const PgAnalysis& analysis, ServiceTime now);
   // Returns the step that the capacity guard has permitted, until placement changes or that verdict expires.
   CommandBodies list_steps() const;
+  const std::string& get_step_permit() const { return step_permit_; }
   std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
 
  private:
@@ -46,7 +44,7 @@ class AutoBalancer {
   };
   struct Step {
     std::string body{};  // Empty if nothing needs to move.
-    pb::ControllerQuery query{};
+    Writes writes{};
     std::optional<Obstacle> obstacle{};
   };
 
@@ -56,18 +54,18 @@ class AutoBalancer {
 
   const EpochState& state_;
   const Settings settings_;
-  const CapacityCheck check_capacity_;
+  CapacityGuard& guard_;
   ServiceTime now_{};
   ServiceTime next_plan_time_{};
   EpochNumber placement_epoch_ = 0;  // The latest that changed an input of placement.
   uint64_t interval_number_ = 0;     // A plan or a verdict of an earlier interval is dropped.
-  uint64_t next_query_id_ = 1;
   bool is_planning_ = false;
   std::optional<Obstacle> obstacle_;       // As of the last advance_time().
   std::optional<Obstacle> plan_obstacle_;  // Of the last plan or its verdict.
   // Since when changes of placement alone have kept a plan from starting or ending.
   std::optional<ServiceTime> postponement_start_;
   std::string step_body_;
+  std::string step_permit_;
   ServiceTime step_deadline_{};
   net::BackgroundThread background_;
 };

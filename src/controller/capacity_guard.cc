@@ -1,23 +1,28 @@
 #include "controller/capacity_guard.h"
 
-#include <fmt/format.h>
+#include <random>
 
 #include "base/evidence.h"
-#include "controller/join_names.h"
+#include "base/record_format.h"
 #include "map/keys.h"
 #include "map/placement_inputs.h"
-#include "protocol/epoch_codec.h"
 
 namespace clustermap::controller {
 namespace {
 
 constexpr size_t kMaxQueryCount = 8192;
-constexpr ServiceTime kSummaryLifetime{30'000};
-// A summary has 11 bytes for each daemon, and shares its connections with the log.
-constexpr size_t kSummaryDaemonsPerSecond = 4000;
-// Commands that do not fit use at most a quarter of the thread's time.
-constexpr int kIdleTimeFactor = 3;
+constexpr size_t kMaxBoundTaskSize = 256;  // In requests.
+constexpr size_t kMaxChangedKeyCount = 100'000;
+constexpr ServiceTime kCommandTimeout{60'000};
+// How long a turn waits for a permit to be applied. The command may never be, as if it repeats a request id.
+constexpr ServiceTime kApplyTimeout{200};
+// The same before the finalization of release 0.7, whose module is the first that rejects an overtaken permit.
+constexpr ServiceTime kUnverifiedApplyTimeout{3000};
+// While the bound has been busy for longer, as when it places all PGs, requests take turns.
+constexpr ServiceTime kMaxBoundDelay{100};
 constexpr char kQuarantineRisk[] = "a quarantined record prevents the check of capacity";
+
+uint64_t generate_guard_id() { return uint64_t{std::random_device()()} << 32 | std::random_device()() | 1; }
 
 bool is_undecodable(const RecordReader& records, std::string_view key) {
   const std::optional<std::string_view> value = records.find_record(key);
@@ -29,285 +34,261 @@ bool is_undecodable(const RecordReader& records, std::string_view key) {
 
 }  // namespace
 
+CapacityGuard::CapacityGuard(net::EventLoop& loop, const EpochState& state)
+    : state_(state), guard_id_(generate_guard_id()), bound_thread_(loop), projection_thread_(loop) {}
+
 void CapacityGuard::add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys) {
-  const auto is_superseded = [this](const auto& entry) {
-    const std::optional<std::string_view> value = state_.records.find_record(entry.first);
-    const std::optional<std::string>& replaced_value = entry.second.replaced_value;
-    return value.has_value() != replaced_value.has_value() || map::may_move_data(entry.first, replaced_value, value);
-  };
-  if (!changed_keys) {
-    std::erase_if(reservations_, is_superseded);
-  } else if (!reservations_.empty()) {
-    for (const std::string_view key : *changed_keys) {
-      const auto entry = reservations_.find(key);
-      if (entry != reservations_.end() && is_superseded(*entry)) reservations_.erase(entry);
+  const map::CapacityState previous = std::exchange(capacity_state_, map::read_capacity_state(state_.records));
+  if (model_ == nullptr) return;
+  if (!changed_keys || capacity_state_.generation != previous.generation ||
+      (turn_ == Turn::kAwaitingOwnPermit && capacity_state_.move_index != previous.move_index)) {
+    awaited_writes_.clear();
+  }
+  if (!changed_keys || (changed_keys_ && changed_keys_->size() > kMaxChangedKeyCount)) changed_keys_.reset();
+  has_new_inputs_ |= !changed_keys || capacity_state_.move_index != previous.move_index;
+  for (const std::string_view key : changed_keys ? std::span(*changed_keys) : std::span<const std::string_view>()) {
+    if (changed_keys_ && map::is_placement_key(key) && !key.starts_with(map::kActingGroupPrefix))
+      changed_keys_->emplace_back(key);
+    const auto entry = awaited_writes_.find(key);
+    if (entry == awaited_writes_.end()) continue;
+    // An epoch shows only the last write of a key.
+    std::vector<AwaitedWrite>& writes = entry->second;
+    const auto applied = std::ranges::find_if(writes, [&](const AwaitedWrite& write) {
+      return !map::may_move_data(key, state_.records.find_record(key), write.value);
+    });
+    if (applied != writes.end()) writes.erase(writes.begin(), applied + 1);
+    if (writes.empty()) awaited_writes_.erase(entry);
+  }
+  start_work();
+}
+
+void CapacityGuard::advance_time(std::shared_ptr<const UsageModel> model, ServiceTime now, int64_t cluster_time_ms) {
+  // Without stored sizes, the first reports must arrive.
+  if (model != nullptr && !model->is_complete && model->daemons.empty()) model = nullptr;
+  has_new_inputs_ |= model != model_;
+  if (model_ == nullptr) changed_keys_.reset();
+  model_ = std::move(model);
+  cluster_time_ms_ = cluster_time_ms;
+  if (std::exchange(now_, now) != now) {
+    const auto is_expired = [now](const auto& entry) { return entry.deadline <= now; };
+    std::erase_if(awaited_writes_, [&](const auto& entry) { return is_expired(entry.second.back()); });
+    if (judgement_deadline_ && *judgement_deadline_ <= now) *is_cancelled_ = true;
+    for (Queue* queue : {&shared_requests_, &exclusive_requests_, &previews_}) {
+      while (!queue->empty() && is_expired(queue->front())) {
+        const Request request = std::move(queue->front());
+        queue->pop_front();
+        request.on_answer(std::nullopt);
+      }
     }
   }
-  start_judgement();
+  start_work();
 }
 
-void CapacityGuard::advance_time(std::shared_ptr<const UsageModel> model, ServiceTime now) {
-  if (std::exchange(analyzed_model_, model) != model) model_ = add_inherited_daemons(std::move(model));
-  now_ = now;
-  prepare_projection();
-  for (; !gateway_requests_.empty() && gateway_requests_.front().deadline <= now; gateway_requests_.pop_front())
-    open_query_ids_.erase(gateway_requests_.front().query.query_id());
-  start_judgement();
-}
-
-// A disk keeps its size and its data while its daemon is down. A replacement resets `fullness`.
-std::shared_ptr<const UsageModel> CapacityGuard::add_inherited_daemons(std::shared_ptr<const UsageModel> model) {
-  if (model == nullptr || !model->is_complete) return model;
-  if (const auto summary = std::exchange(summary_, nullptr)) inherited_daemons_ = summary->daemons;
-  absl::erase_if(inherited_daemons_, [&](const auto& entry) {
-    if (model->daemons.contains(entry.first)) return true;
-    const auto* daemon = map::find_decoded<fb::Daemon>(state_.records, map::make_daemon_key(entry.first));
-    return daemon == nullptr || daemon->fullness() == fb::Fullness::Unreported;
-  });
-  if (inherited_daemons_.empty()) return model;
-  auto extended_model = std::make_shared<UsageModel>(*model);
-  extended_model->daemons.insert(inherited_daemons_.begin(), inherited_daemons_.end());
-  return extended_model;
-}
-
-// Placing all PGs of a cell takes 0.7 s, for which the first request of a leadership would otherwise wait.
-void CapacityGuard::prepare_projection() {
-  if (is_prepared_ || is_suspended_ || model_ == nullptr || model_->daemons.empty()) return;
-  is_prepared_ = true;
-  background_.run_task([this, records = state_.records] { return (projection_.prepare_placements(records), true); },
-                       [](bool) {});
-}
-
-void CapacityGuard::clear_requests(ServiceTime now) {
-  now_ = now;
-  if (model_ == nullptr && open_query_ids_.empty() && commands_.empty()) return;
-  if (const auto model = std::exchange(model_, nullptr); model != nullptr && model->is_complete)
-    set_summary(encode_summary(*model), now);
-  analyzed_model_.reset();
-  gateway_requests_.clear();
-  command_requests_.clear();
-  open_query_ids_.clear();
-  reservations_.clear();
-  commands_.clear();
-  ++term_;
-  is_prepared_ = false;
-  background_.run_task([this] { return (projection_ = {}, true); }, [](bool) {});
-}
-
-void CapacityGuard::set_summary(const pb::UsageSummary& summary, ServiceTime now) {
-  if (model_ != nullptr && model_->is_complete) return;
-  summary_ = std::make_shared<const UsageModel>(decode_summary(summary));
-  summary_time_ = now;
-}
-
-std::optional<pb::UsageSummary> CapacityGuard::take_summary() {
-  if (model_ == nullptr || !model_->is_complete || model_->daemons.empty() ||
-      now_ < summary_time_ + std::chrono::seconds(model_->daemons.size() / kSummaryDaemonsPerSecond)) {
-    return std::nullopt;
+void CapacityGuard::clear_requests() {
+  if (model_ == nullptr && shared_requests_.empty() && exclusive_requests_.empty() && previews_.empty()) return;
+  model_.reset();
+  guard_id_ = generate_guard_id();
+  turn_ = Turn::kNone;
+  awaited_writes_.clear();
+  is_projection_prepared_ = false;
+  *is_cancelled_ = true;
+  bound_thread_.run_task([this] { return (bound_ = {}, true); }, [](bool) {});
+  projection_thread_.run_task([this] { return (projection_ = {}, true); }, [](bool) {});
+  for (Queue* queue : {&shared_requests_, &exclusive_requests_, &previews_}) {
+    for (const Request& request : std::exchange(*queue, {})) request.on_answer(std::nullopt);
   }
-  summary_time_ = now_;
-  return encode_summary(*model_);
 }
 
-std::shared_ptr<const UsageModel> CapacityGuard::select_model() const {
-  if (model_ != nullptr && model_->is_complete) return model_;
-  return now_ - summary_time_ < kSummaryLifetime ? summary_ : nullptr;
+bool CapacityGuard::needs_verdicts() const {
+  return is_suspended_ || model_ == nullptr || !model_->is_complete || model_->exceeds_pg_limit ||
+         std::ranges::any_of(model_->pools,
+                             [this](const auto& entry) { return model_->find_pool(entry.first) != nullptr; });
 }
 
 void CapacityGuard::answer_query(const pb::ControllerQuery& query,
                                  std::function<void(pb::ControllerAnswer)> on_answer) {
   if (open_query_ids_.size() >= kMaxQueryCount || !open_query_ids_.insert(query.query_id()).second) return;
-  const auto send_answer = [this, query_id = query.query_id(),
-                            on_answer = std::move(on_answer)](const std::string& risk) {
+  auto send_answer = [this, query_id = query.query_id(),
+                      on_answer = std::move(on_answer)](const std::optional<Answer>& answer) {
     open_query_ids_.erase(query_id);
-    pb::ControllerAnswer answer;
-    answer.set_query_id(query_id);
-    if (!risk.empty()) answer.add_risks(risk);
-    on_answer(std::move(answer));
+    if (!answer) return;
+    pb::ControllerAnswer message;
+    message.set_query_id(query_id);
+    if (!answer->risk.empty()) message.add_risks(answer->risk);
+    message.set_evidence(answer->evidence);
+    on_answer(std::move(message));
   };
+  Queue& queue = query.is_preview()              ? previews_
+                 : query.forced_writes().empty() ? shared_requests_
+                                                 : exclusive_requests_;
+  add_request(queue, {.query = query, .on_answer = std::move(send_answer), .deadline = now_ + abi::kEvidenceLifetime});
+}
+
+void CapacityGuard::judge_command(std::function<Writes()> list_writes, bool is_preview, AnswerHandler on_answer) {
+  Request request{{}, std::move(list_writes), std::move(on_answer), now_ + kCommandTimeout};
+  request.query.set_is_preview(is_preview);
+  add_request(is_preview ? previews_ : exclusive_requests_, std::move(request));
+}
+
+void CapacityGuard::add_request(Queue& queue, Request request) {
   if (is_suspended_) {
     const auto is_repair = [this](const pb::Write& write) { return is_undecodable(state_.records, write.key()); };
-    return send_answer(std::ranges::any_of(query.writes(), is_repair) ? "" : kQuarantineRisk);
+    return request.on_answer(std::ranges::any_of(request.query.writes(), is_repair)
+                                 ? Answer{.evidence = encode_exclusive_permit(capacity_state_.move_index)}
+                                 : Answer{kQuarantineRisk});
   }
-  gateway_requests_.push_back({query, send_answer, now_ + abi::kEvidenceLifetime, query.is_preview()});
-  start_judgement();
+  add_to_queue(queue, std::move(request));
+  start_work();
 }
 
-// A permitted command is normally applied within a second or two. One that the module rejects stays due.
-bool CapacityGuard::is_command_due(const CommandState& state) const {
-  if (state.is_queued || !state.verdict_time) return !state.is_queued;
-  if (state.risk.empty()) return now_ >= *state.verdict_time + abi::kEvidenceLifetime / 2;
-  return command_requests_.empty() && now_ >= command_resume_time_;
+// The leader may be holding other changes of placement for a repeated request, so it goes first.
+void CapacityGuard::add_to_queue(Queue& queue, Request request) {
+  const auto is_first_attempt = [](const Request& other) { return !other.query.is_repeated(); };
+  const auto position = is_first_attempt(request) ? queue.end() : std::ranges::find_if(queue, is_first_attempt);
+  queue.insert(position, std::move(request));
 }
 
-void CapacityGuard::set_commands(CommandKind kind, const std::vector<PlannedCommand>& commands) {
-  Commands& entry = commands_[kind];
-  auto previous_states = std::exchange(entry.states, {});
-  entry.bodies.clear();
-  const std::shared_ptr<const UsageModel> model = select_model();
-  Queue requests;
-  for (const PlannedCommand& command : commands) {
-    entry.bodies.push_back(command.body);
-    auto previous = previous_states.extract(command.body);
-    CommandState& state = entry.states[command.body] =
-        previous ? std::move(previous.mapped()) : CommandState{command.subject};
-    // Without reports there is nothing to judge.
-    const bool needs_verdict = !command.key.empty() && !(model != nullptr && model->daemons.empty());
-    if (!needs_verdict || is_suspended_) state = {command.subject, now_, needs_verdict ? kQuarantineRisk : ""};
-    if (is_suspended_ || !is_command_due(state)) continue;
-    state.is_queued = true;
-    const auto record_verdict = [this, kind, body = command.body](const std::string& risk) {
-      const auto found = commands_[kind].states.find(body);
-      if (found == commands_[kind].states.end()) return;
-      found->second = {found->second.subject, now_, risk};
-      has_new_permission_ |= risk.empty();
-    };
-    requests.push_back({.on_verdict = record_verdict, .body = command.body});
-    pb::Write& write = *requests.back().query.add_writes();
-    write.set_key(command.key);
-    write.set_value(command.value);
-  }
-  // A command that is no longer due must not be reserved.
-  std::erase_if(command_requests_, [&](const Request& request) { return previous_states.contains(request.body); });
-  std::ranges::move(requests, std::back_inserter(command_requests_));
-  start_judgement();
-}
-
-CommandBodies CapacityGuard::list_permitted_commands(CommandKind kind) const {
-  CommandBodies bodies;
-  const auto entry = commands_.find(kind);
-  if (entry == commands_.end()) return bodies;
-  std::ranges::copy_if(entry->second.bodies, std::back_inserter(bodies), [&](const std::string& body) {
-    const CommandState& state = entry->second.states.at(body);
-    return state.risk.empty() && state.verdict_time && now_ < *state.verdict_time + abi::kEvidenceLifetime;
+CapacityGuard::Queue::iterator CapacityGuard::find_ready_request(Queue& queue) const {
+  return std::ranges::find_if(queue, [this](const Request& request) {
+    return request.query.min_epoch() <= state_.epoch && (!request.needs_reports || model_->is_complete);
   });
-  return bodies;
 }
 
-std::vector<pb::ReplicaStatus::Warning> CapacityGuard::list_warnings() const {
-  std::vector<pb::ReplicaStatus::Warning> warnings;
-  for (const auto& [kind, commands] : commands_) {
-    std::vector<std::string> subjects;
-    std::string_view risk;
-    for (const std::string& body : commands.bodies) {
-      const CommandState& state = commands.states.at(body);
-      if (state.risk.empty()) continue;
-      if (subjects.empty()) risk = state.risk;
-      subjects.push_back(state.subject);
-    }
-    if (subjects.empty()) continue;
-    const bool is_mark_out = kind == CommandKind::kMarkOut;
-    pb::ReplicaStatus::Warning& warning = warnings.emplace_back();
-    warning.set_code(is_mark_out ? "mark_out_held" : "pool_step_held");
-    warning.set_message(fmt::format("{} {} is held back, because {}",
-                                    is_mark_out ? "the mark-out of daemons" : "the split or conversion of pools",
-                                    join_names(subjects), risk));
-    warning.set_remedy(is_mark_out ? "restart or replace them, add capacity to their failure domain, or delete data"
-                                   : "add capacity, run `clustermapctl balance run`, or delete data");
+void CapacityGuard::start_work() {
+  if (model_ == nullptr || is_suspended_) return;
+  // Placing all PGs of a cell takes 0.7 s, for which the first request of a leadership would otherwise wait.
+  if (!is_projection_prepared_ && !model_->daemons.empty()) {
+    is_projection_prepared_ = true;
+    projection_thread_.run_task(
+        [this, model = model_, records = state_.records] {
+          return (projection_.prepare_placements(model, records), true);
+        },
+        [](bool) {});
   }
-  return warnings;
-}
+  if (turn_ == Turn::kAwaitingOwnPermit && awaited_writes_.empty()) turn_ = Turn::kNone;
 
-// Returns the first request that can be judged and, unless that is separate, all others that are not and that `group`
-// takes. A change of a pool or a forced write is separate, because only a judgement of its own shows what it frees.
-std::vector<CapacityGuard::Request> CapacityGuard::take_requests(Queue& queue, const UsageModel& model,
-                                                                 WriteGroup& group) const {
-  std::vector<Request> requests;
-  Queue remaining;
-  const auto is_pool = [](const pb::Write& write) { return write.key().starts_with(map::kPoolPrefix); };
-  for (Request& request : queue) {
-    request.is_separate |=
-        !request.query.forced_writes().empty() || std::ranges::any_of(request.query.writes(), is_pool);
-    const bool is_ready = request.query.min_epoch() <= state_.epoch && !(request.needs_reports && model.is_summary);
-    if (is_ready && (requests.empty() || !(requests.front().is_separate || request.is_separate)) &&
-        group.add_writes(request.query.writes(), request.may_vary && (requests.empty() || requests.front().may_vary))) {
-      requests.push_back(std::move(request));
-    } else {
-      remaining.push_back(std::move(request));
+  // The first exclusive permit that is applied gives this guard the generation.
+  const bool owns_generation = capacity_state_.guard_id == guard_id_;
+  const bool is_bound_late = bound_task_start_ && now_ - *bound_task_start_ > kMaxBoundDelay;
+  if ((!owns_generation || is_bound_late) && turn_ == Turn::kNone && !has_ready_request(exclusive_requests_)) {
+    if (const auto request = find_ready_request(shared_requests_); request != shared_requests_.end()) {
+      add_to_queue(exclusive_requests_, std::move(*request));
+      shared_requests_.erase(request);
     }
   }
-  queue = std::move(remaining);
-  return requests;
+  const bool has_exclusive_request = has_ready_request(exclusive_requests_);
+  if (!judgement_deadline_ && turn_ != Turn::kAwaitingEarlierPermits && has_ready_request(previews_) &&
+      (is_preview_next_ || !has_exclusive_request)) {
+    start_judgement(previews_);
+  }
+  const bool is_turn_due = turn_ == Turn::kNone && has_exclusive_request && !judgement_deadline_;
+  if (!bound_task_start_ && has_record_format_6(state_.records)) {
+    const bool takes_requests = owns_generation && turn_ == Turn::kNone &&
+                                (are_shared_requests_next_ || !is_turn_due) && has_ready_request(shared_requests_);
+    if (takes_requests || has_new_inputs_) start_bound_task(takes_requests);
+  }
+  if (is_turn_due && !has_bound_task_requests_) turn_ = Turn::kAwaitingEarlierPermits;
+  if (turn_ != Turn::kAwaitingEarlierPermits || !awaited_writes_.empty()) return;
+  turn_ = has_exclusive_request ? Turn::kJudging : Turn::kNone;
+  if (has_exclusive_request) start_judgement(exclusive_requests_);
 }
 
-void CapacityGuard::start_judgement() {
-  if (is_judging_ || (gateway_requests_.empty() && command_requests_.empty())) return;
-  const std::shared_ptr<const UsageModel> model = select_model();
-  if (model == nullptr) return;
-  Queue* queue = nullptr;
+void CapacityGuard::start_bound_task(bool takes_requests) {
   std::vector<Request> requests;
-  WriteGroup group;
-  for (int attempt = 0; attempt < 2 && requests.empty(); ++attempt) {
-    queue = (has_served_gateway_ = !has_served_gateway_) ? &gateway_requests_ : &command_requests_;
-    requests = take_requests(*queue, *model, group);
+  std::vector<Writes> writes;
+  while (takes_requests && has_ready_request(shared_requests_) && requests.size() < kMaxBoundTaskSize) {
+    const auto request = find_ready_request(shared_requests_);
+    writes.push_back(request->query.writes());
+    requests.push_back(std::move(*request));
+    shared_requests_.erase(request);
   }
-  if (requests.empty()) return;
-  if (model->daemons.empty()) return finish_judgement(*queue, std::move(requests), group, {});
-
-  Writes base_writes;
-  std::erase_if(reservations_, [this](const auto& entry) { return entry.second.deadline <= now_; });
-  CapacityProjection::Change change{
-      .before = state_.records, .after = {}, .is_group = requests.size() > 1, .varied_pgs = group.list_varied_pgs()};
-  for (const auto& [key, reservation] : reservations_) {
-    // A request that repeats a reserved change, such as a retry, is judged again in place of it.
-    if (group.contains_key(key)) continue;
-    *base_writes.Add() = reservation.write;
-    if (reservation.freed_bytes != nullptr &&
-        std::ranges::count(change.reserved_freed_bytes, reservation.freed_bytes) == 0)
-      change.reserved_freed_bytes.push_back(reservation.freed_bytes);
-  }
-  Writes forced_writes = requests.front().query.forced_writes();
-  is_judging_ = true;
-  ++judgement_count_;
-  background_.run_task(
-      [this, model, change = std::move(change), base_writes = std::move(base_writes),
-       forced_writes = std::move(forced_writes), writes = group.list_writes(),
-       highest_weights = group.list_highest_weights()]() mutable {
-        apply_writes(change.before, base_writes);
-        if (!forced_writes.empty()) change.before_forced_writes = change.before;
-        apply_writes(change.before, forced_writes);
-        change.after = change.before;
-        apply_writes(change.after, writes);
-        if (!highest_weights.empty()) apply_writes(change.after_highest_weights.emplace(change.after), highest_weights);
-        return projection_.judge_change(model, change);
+  bound_task_start_ = now_;
+  has_bound_task_requests_ = takes_requests;
+  has_new_inputs_ = false;
+  if (takes_requests) are_shared_requests_next_ = false;
+  bound_thread_.run_task(
+      [this, model = model_, records = state_.records, keys = std::exchange(changed_keys_, std::vector<std::string>()),
+       writes = std::move(writes), deadline_ms = cluster_time_ms_ + abi::kEvidenceLifetime.count()]() mutable {
+        bound_.set_inputs(std::move(model), std::move(records), std::move(keys));
+        std::vector<std::optional<std::string>> permits;
+        permits.reserve(writes.size());
+        for (const Writes& request_writes : writes) permits.push_back(bound_.issue_permit(request_writes, deadline_ms));
+        return permits;
       },
-      [this, queue, requests = std::move(requests), group, term = term_,
-       start_time = now_](const CapacityProjection::Verdict& verdict) mutable {
-        is_judging_ = false;
-        if (term != term_) return;
-        if (queue == &command_requests_)
-          command_resume_time_ = std::max(command_resume_time_, now_) + kIdleTimeFactor * (now_ - start_time);
-        finish_judgement(*queue, std::move(requests), group, verdict);
+      [this, requests = std::move(requests), guard_id = guard_id_,
+       generation = capacity_state_.generation](const std::vector<std::optional<std::string>>& permits) mutable {
+        bound_task_start_.reset();
+        has_bound_task_requests_ = false;
+        for (size_t index = 0; index < requests.size(); ++index) {
+          Request& request = requests[index];
+          if (guard_id != guard_id_) {
+            request.on_answer(std::nullopt);
+          } else if (!permits[index]) {
+            add_to_queue(exclusive_requests_, std::move(request));
+          } else {
+            if (generation == capacity_state_.generation) await_writes(request.query.writes());
+            request.on_answer(Answer{.evidence = *permits[index]});
+          }
+        }
+        start_work();
       });
 }
 
-// A group that does not fit is judged again without variants, and then one request at a time.
-void CapacityGuard::finish_judgement(Queue& queue, std::vector<Request> requests, const WriteGroup& group,
-                                     const CapacityProjection::Verdict& verdict) {
-  if (verdict.needs_reports || (!verdict.risk.empty() && requests.size() > 1)) {
-    for (Request& request : requests) {
-      request.may_vary = false;
-      if (!group.has_variants()) (verdict.needs_reports ? request.needs_reports : request.is_separate) = true;
-    }
-    queue.insert(queue.begin(), std::move_iterator(requests.begin()), std::move_iterator(requests.end()));
-  } else {
-    // A preview is separate, so the first request stands for all.
-    if (const pb::ControllerQuery& query = requests.front().query; verdict.risk.empty() && !query.is_preview()) {
-      reserve_writes(query.forced_writes(), verdict);
-      reserve_writes(group.list_writes(), verdict);
-    }
-    for (const Request& request : requests) request.on_verdict(verdict.risk);
-  }
-  start_judgement();
+void CapacityGuard::start_judgement(Queue& queue) {
+  const auto position = find_ready_request(queue);
+  Request request = std::move(*position);
+  queue.erase(position);
+  if (request.list_writes) *request.query.mutable_writes() = request.list_writes();
+  is_preview_next_ = !request.query.is_preview();
+  judgement_deadline_ = request.deadline;
+  is_cancelled_ = std::make_shared<std::atomic<bool>>(request.deadline <= now_);
+  ++judgement_count_;
+  auto judge = [this, model = model_, records = state_.records, query = request.query, is_cancelled = is_cancelled_] {
+    return projection_.judge_change(model, records, query.forced_writes(), query.writes(),
+                                    [&is_cancelled] { return is_cancelled->load(); });
+  };
+  projection_thread_.run_task(std::move(judge), [this, request = std::move(request), guard_id = guard_id_,
+                                                 move_index = capacity_state_.move_index](const auto& verdict) mutable {
+    judgement_deadline_.reset();
+    guard_id == guard_id_ ? finish_judgement(std::move(request), verdict, move_index) : request.on_answer(std::nullopt);
+    start_work();
+  });
 }
 
-void CapacityGuard::reserve_writes(const Writes& writes, const CapacityProjection::Verdict& verdict) {
-  for (const pb::Write& write : writes) {
-    const std::optional<std::string_view> value = state_.records.find_record(write.key());
-    if (!map::may_move_data(write.key(), value, get_written_value(write))) continue;
-    reservations_[write.key()] = {write, std::optional<std::string>(value), now_ + abi::kEvidenceLifetime,
-                                  verdict.freed_bytes};
+void CapacityGuard::finish_judgement(Request request, const std::optional<CapacityProjection::Verdict>& verdict,
+                                     uint64_t move_index) {
+  const bool is_preview = request.query.is_preview();
+  if (!is_preview) {
+    turn_ = Turn::kAwaitingOwnPermit;
+    are_shared_requests_next_ = true;
   }
+  if (!verdict) return request.on_answer(std::nullopt);
+  if (verdict->needs_reports) {
+    request.needs_reports = true;
+    return add_to_queue(is_preview ? previews_ : exclusive_requests_, std::move(request));
+  }
+  if (is_preview || !verdict->risk.empty()) return request.on_answer(Answer{verdict->risk});
+  // A permit that is stale already still makes the leader hold other changes for the next attempt.
+  if (move_index == capacity_state_.move_index) await_writes(request.query.writes());
+  request.on_answer(Answer{.evidence = encode_exclusive_permit(move_index)});
+}
+
+std::string CapacityGuard::encode_exclusive_permit(uint64_t move_index) const {
+  abi::Claims claims;
+  claims.add_claim(abi::ClaimKind::kMoveIndex, move_index);
+  claims.add_claim(abi::ClaimKind::kGuardId, guard_id_);
+  return claims.encode();
+}
+
+// A request is applied whole, so one of its writes stands for all.
+void CapacityGuard::await_writes(const Writes& writes) {
+  const auto write = std::ranges::find_if(writes, [this](const pb::Write& candidate) {
+    return map::may_move_data(candidate.key(), state_.records.find_record(candidate.key()),
+                              get_written_value(candidate));
+  });
+  if (write == writes.end()) return;
+  const ServiceTime timeout = has_record_format_6(state_.records) ? kApplyTimeout : kUnverifiedApplyTimeout;
+  awaited_writes_[write->key()].push_back({std::optional<std::string>(get_written_value(*write)), now_ + timeout});
 }
 
 }  // namespace clustermap::controller

@@ -2,116 +2,120 @@
 
 #include <deque>
 
+#include "controller/capacity_bound.h"
 #include "controller/capacity_projection.h"
 #include "controller/types.h"
-#include "controller/write_group.h"
 #include "net/background_thread.h"
-#include "protocol/local.pb.h"
+#include "protocol/relay_control.pb.h"
 #include "records/epoch_state.h"
 
 namespace clustermap::controller {
 
-// Decides for the gateways and for the controller whether a change of placement fits the daemons' capacity. Only the
-// leader's is used. It has a thread of its own, so that it delays no failure report, barrier or check of a mark-down.
+// Decides for the gateways and for the controller whether a change of placement fits the daemons' capacity, and issues
+// the permits of map/capacity_state.h. Only the leader's is used.
 //
-// A permitted change is reserved: until it is in the map, or its evidence has expired, every other change is judged on
-// top of it, but cannot use the space that it frees, because it may still fail. So concurrent changes cannot together
-// fill a daemon, and none has to be repeated because of another.
+// A change gets a shared permit if the CapacityBound has room for it. Otherwise the CapacityProjection judges it alone,
+// and only that can refuse it. Each has a thread of its own, so that neither delays the other or a failure report.
+//
+// The module rejects a permit that another move has overtaken, so safety depends on no timing here. To make that rare,
+// an exclusive permit has a *turn*, during which no other is issued: the guard waits until the earlier permits are
+// applied, judges the change, and waits until that is applied.
 class CapacityGuard {
  public:
-  enum class CommandKind : uint8_t { kMarkOut, kPoolStep };
+  struct Answer {
+    std::string risk{};      // Empty if the change fits.
+    std::string evidence{};  // The permit, unless the request was a preview.
+  };
+  // Takes nullopt if the request has expired or the leadership has ended.
+  using AnswerHandler = std::function<void(std::optional<Answer>)>;
 
-  CapacityGuard(net::EventLoop& loop, const EpochState& state) : state_(state), background_(loop) {}
+  CapacityGuard(net::EventLoop& loop, const EpochState& state);
+  ~CapacityGuard() { *is_cancelled_ = true; }
 
   // Call it for every epoch. `changed_keys` is absent after a snapshot.
   void add_epoch(const std::optional<std::vector<std::string_view>>& changed_keys);
   // Call it on every tick of a leader, with the model of the latest analysis or null.
-  void advance_time(std::shared_ptr<const UsageModel> model, ServiceTime now);
+  void advance_time(std::shared_ptr<const UsageModel> model, ServiceTime now, int64_t cluster_time_ms);
   // Call it on every tick of a follower.
-  void clear_requests(ServiceTime now);
+  void clear_requests();
   // See StatusMonitor::set_suspended(). In between, nothing can be projected, so only a request that repairs or
   // deletes an undecodable record is permitted.
   void set_suspended(bool is_suspended) {
     is_suspended_ = is_suspended;
-    clear_requests(now_);
+    clear_requests();
   }
-  void set_summary(const pb::UsageSummary& summary, ServiceTime now);
-  // Returns a summary if one is due for the followers.
-  std::optional<pb::UsageSummary> take_summary();
 
-  // For a query with `checks_capacity`. May not call `on_answer`, because the gateway repeats a query.
+  // For a gateway's query with `checks_capacity`. May not call `on_answer`, because the gateway repeats a query.
   void answer_query(const pb::ControllerQuery& query, std::function<void(pb::ControllerAnswer)> on_answer);
+  // For a command of the controller, which gets an exclusive permit. `list_writes` is called when it is judged, and
+  // returns what the command would write then.
+  void judge_command(std::function<Writes()> list_writes, bool is_preview, AnswerHandler on_answer);
 
-  // `commands` are all those of `kind` that are due. Call it every second.
-  void set_commands(CommandKind kind, const std::vector<PlannedCommand>& commands);
-  CommandBodies list_permitted_commands(CommandKind kind) const;
-  // Whether a command has been permitted since the last call.
-  bool take_permission_change() { return std::exchange(has_new_permission_, false); }
-  // Names the commands that do not fit.
-  std::vector<pb::ReplicaStatus::Warning> list_warnings() const;
+  // False if every change is known to fit, because no reported pool has data.
+  bool needs_verdicts() const;
+  // Whether neither thread has a request or an input to process.
+  bool is_idle() const { return !bound_task_start_ && !judgement_deadline_; }
+  // Of the CapacityProjection.
   size_t get_judgement_count() const { return judgement_count_; }
 
  private:
   struct Request {
     pb::ControllerQuery query{};
-    std::function<void(const std::string& risk)> on_verdict;
-    ServiceTime deadline{};      // Of a gateway's.
-    bool is_separate = false;    // Otherwise it is judged together with the other requests of its queue.
-    bool may_vary = true;        // It may join a group that writes its record. See WriteGroup.
+    std::function<Writes()> list_writes{};  // In place of those of `query`.
+    AnswerHandler on_answer;
+    ServiceTime deadline;
     bool needs_reports = false;  // See CapacityProjection::Verdict.
-    std::string body{};          // Of the controller's command.
   };
   using Queue = std::deque<Request>;
-  struct Reservation {
-    pb::Write write;
-    std::optional<std::string> replaced_value;
+  // One write of a permit that has not been seen in the map.
+  struct AwaitedWrite {
+    std::optional<std::string> value;
     ServiceTime deadline;
-    std::shared_ptr<const CapacityProjection::PlacedBytes> freed_bytes;  // By its whole judgement. May be null.
   };
-  struct CommandState {
-    std::string subject;
-    std::optional<ServiceTime> verdict_time{};
-    std::string risk{};
-    bool is_queued = false;
-  };
-  struct Commands {
-    CommandBodies bodies;
-    std::map<std::string, CommandState> states;  // By body.
-  };
+  enum class Turn : uint8_t { kNone, kAwaitingEarlierPermits, kJudging, kAwaitingOwnPermit };
 
-  std::shared_ptr<const UsageModel> select_model() const;
-  std::vector<Request> take_requests(Queue& queue, const UsageModel& model, WriteGroup& group) const;
-  std::shared_ptr<const UsageModel> add_inherited_daemons(std::shared_ptr<const UsageModel> model);
-  void prepare_projection();
-  void start_judgement();
-  void finish_judgement(Queue& queue, std::vector<Request> requests, const WriteGroup& group,
-                        const CapacityProjection::Verdict& verdict);
-  void reserve_writes(const Writes& writes, const CapacityProjection::Verdict& verdict);
-  bool is_command_due(const CommandState& state) const;
+  void add_request(Queue& queue, Request request);
+  static void add_to_queue(Queue& queue, Request request);
+  Queue::iterator find_ready_request(Queue& queue) const;
+  bool has_ready_request(Queue& queue) const { return find_ready_request(queue) != queue.end(); }
+  void start_work();
+  void start_bound_task(bool takes_requests);
+  void start_judgement(Queue& queue);
+  void finish_judgement(Request request, const std::optional<CapacityProjection::Verdict>& verdict,
+                        uint64_t move_index);
+  std::string encode_exclusive_permit(uint64_t move_index) const;
+  void await_writes(const Writes& writes);
 
   const EpochState& state_;
-  std::shared_ptr<const UsageModel> analyzed_model_;
-  std::shared_ptr<const UsageModel> model_;  // That with `inherited_daemons_`.
-  // The daemons of the previous leader's summary that have not reported to this one.
-  absl::flat_hash_map<DaemonId, UsageModel::Daemon> inherited_daemons_;
-  std::shared_ptr<const UsageModel> summary_;
-  ServiceTime summary_time_{};  // When a follower received one, or the leader sent one.
+  map::CapacityState capacity_state_;  // Of `state_`.
+  uint64_t guard_id_;                  // Random, and new whenever the bound forgets its permits.
+  std::shared_ptr<const UsageModel> model_;
   ServiceTime now_{};
-  Queue gateway_requests_;
-  Queue command_requests_;
-  std::set<uint64_t> open_query_ids_;
-  std::map<std::string, Reservation, std::less<>> reservations_;  // By key.
-  std::map<CommandKind, Commands> commands_;
-  size_t judgement_count_ = 0;
-  bool has_new_permission_ = false;
+  int64_t cluster_time_ms_ = 0;
   bool is_suspended_ = false;
-  bool is_prepared_ = false;
-  bool is_judging_ = false;
-  bool has_served_gateway_ = false;    // In the last judgement. The two queues alternate.
-  ServiceTime command_resume_time_{};  // Before it, no command that does not fit is judged again.
-  uint64_t term_ = 0;                  // Increases when the requests are cleared.
-  CapacityProjection projection_;      // Used only by the thread of `background_`.
-  net::BackgroundThread background_;
+
+  Queue shared_requests_;
+  Queue exclusive_requests_;
+  Queue previews_;
+  std::set<uint64_t> open_query_ids_;
+  Turn turn_ = Turn::kNone;
+  bool are_shared_requests_next_ = false;                                         // They and the turns alternate.
+  bool is_preview_next_ = false;                                                  // Likewise.
+  std::map<std::string, std::vector<AwaitedWrite>, std::less<>> awaited_writes_;  // By key, oldest first.
+
+  std::optional<std::vector<std::string>> changed_keys_;  // Since the last task of the bound, if known.
+  bool has_new_inputs_ = false;                           // Likewise.
+  std::optional<ServiceTime> bound_task_start_;
+  bool has_bound_task_requests_ = false;
+  bool is_projection_prepared_ = false;
+  std::optional<ServiceTime> judgement_deadline_;  // While one runs.
+  std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>();
+  size_t judgement_count_ = 0;
+
+  CapacityBound bound_;            // Used only by `bound_thread_`.
+  CapacityProjection projection_;  // Used only by `projection_thread_`.
+  net::BackgroundThread bound_thread_;
+  net::BackgroundThread projection_thread_;
 };
 
 }  // namespace clustermap::controller

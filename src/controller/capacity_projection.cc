@@ -4,184 +4,172 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
+#include "controller/pg_analysis.h"
 #include "map/capacity_thresholds.h"
-#include "map/keys.h"
+#include "map/override_check.h"
+#include "map/pool_cleanup.h"
 
 namespace clustermap::controller {
 namespace {
 
-using PlacedBytes = CapacityProjection::PlacedBytes;
-
-// For estimates. A summary is some seconds old, and lacks the sizes of single PGs. A weight between two others can
-// place a few PGs as neither of them does.
-constexpr double kMarginPercent = 10;
-constexpr char kVariantsRisk[] = "the values of a record must be judged one at a time";
-
-double compute_percent(const UsageModel::Daemon& daemon, uint64_t placed_bytes) {
-  return 100 * static_cast<double>(daemon.other_bytes + placed_bytes) / static_cast<double>(daemon.capacity_bytes);
-}
-
-uint64_t find_bytes(const PlacedBytes& placed_bytes, DaemonId id) {
-  const auto entry = placed_bytes.find(id);
-  return entry == placed_bytes.end() ? 0 : entry->second;
-}
-
-bool covers_reporting_daemons(const UsageModel& model, const RecordSet& records) {
-  bool is_covered = true;
-  records.scan_records(map::kDaemonPrefix, {}, [&](std::string_view, std::string_view value) {
-    const auto* daemon = map::decode_record<fb::Daemon>(value);
-    return is_covered = daemon == nullptr || !daemon->up() || daemon->fullness() == fb::Fullness::Unreported ||
-                        model.daemons.contains(daemon->id());
+void apply_cleanups(RecordSet& records) {
+  std::vector<std::string> obsolete_keys;
+  records.scan_records(map::kPoolCleanupPrefix, {}, [&](std::string_view, std::string_view cleanup_value) {
+    const auto* cleanup = map::decode_record<fb::PoolCleanup>(cleanup_value);
+    if (cleanup == nullptr) return true;
+    const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(cleanup->pool_id()));
+    if (pool == nullptr) return true;
+    records.scan_records(map::make_override_prefix(pool->id()), map::make_override_key(pool->id(), cleanup->next_pg()),
+                         [&](std::string_view key, std::string_view value) {
+                           const auto* entry = map::decode_record<fb::Override>(value);
+                           if (entry == nullptr || map::is_override_obsolete(records, *pool, *entry))
+                             obsolete_keys.emplace_back(key);
+                           return true;
+                         });
+    return true;
   });
-  return is_covered;
+  for (const std::string& key : obsolete_keys) records.delete_record(key);
 }
 
-void add_bytes(PlacedBytes& sums, const PlacedBytes& addends) {
-  for (const auto& [id, byte_count] : addends) sums[id] += byte_count;
-}
-
-// Returns only the positive differences.
-PlacedBytes subtract_bytes(const PlacedBytes& left, const PlacedBytes& right) {
-  PlacedBytes differences;
-  for (const auto& [id, byte_count] : left) {
-    if (const uint64_t other_count = find_bytes(right, id); byte_count > other_count)
-      differences[id] = byte_count - other_count;
+uint64_t count_pgs(const RecordSet& records, const UsageModel& model) {
+  uint64_t pg_count = 0;
+  for (const auto& [id, sizes] : model.pools) {
+    const auto* pool = map::find_decoded<fb::Pool>(records, map::make_pool_key(id));
+    if (pool != nullptr && model.find_pool(id) != nullptr) pg_count += pool->pg_count();
   }
-  return differences;
+  return pg_count;
 }
 
-CapacityProjection::Verdict compare_usage(const UsageModel& model, const fb::CapacityThresholdsT& thresholds,
-                                          const PlacedBytes& bytes_before, const PlacedBytes& bytes_after,
-                                          bool has_variants) {
-  const double limit_percent =
-      thresholds.move_limit_percent - (model.is_summary ? kMarginPercent : 0) - (has_variants ? kMarginPercent : 0);
+// The daemons that exceed one threshold.
+struct Excess {
+  std::pair<double, DaemonId> fullest{};
+  size_t daemon_count = 0;
+
+  void add_daemon(DaemonId id, double percent) {
+    ++daemon_count;
+    fullest = std::max(fullest, {percent, id});
+  }
+  std::string describe_risk(std::string_view moment, std::string_view threshold, uint32_t threshold_percent) const {
+    const std::string others = daemon_count == 1 ? "" : fmt::format(", and so would {} more", daemon_count - 1);
+    return fmt::format("{}daemon {} would be {:.0f}% full and exceed {} {}{}", moment, fullest.second,
+                       std::max(std::round(fullest.first), threshold_percent + 1.0), threshold, threshold_percent,
+                       others);
+  }
+};
+
+CapacityProjection::Verdict compare_loads(const UsageModel& model, const fb::CapacityThresholdsT& thresholds,
+                                          const DaemonLoads& loads_before, const DaemonLoads& loads_after) {
+  const double limit_percent = thresholds.move_limit_percent - get_margin_percent(model);
+  const double peak_limit_percent = thresholds.full_percent - get_margin_percent(model);
   const auto compute_excess = [=](double percent) { return std::pow(std::max(percent - limit_percent, 0.0), 2); };
-  std::pair<double, DaemonId> fullest{};  // Of those that gain data and exceed the limit.
-  size_t exceeding_count = 0;
+  Excess final_excess;
+  Excess peak_excess;
   double excess_growth = 0;
   for (const auto& [id, daemon] : model.daemons) {
-    const double percent_before = compute_percent(daemon, find_bytes(bytes_before, id));
-    const double percent_after = compute_percent(daemon, find_bytes(bytes_after, id));
+    const DaemonLoads::Load before = loads_before.get_load(id);
+    const DaemonLoads::Load after = loads_after.get_load(id);
+    const double percent_before = before.get_final_percent(daemon);
+    const double percent_after = after.get_final_percent(daemon);
     const bool gains_data = percent_after > percent_before;
     // Taking data from a failed daemon relieves nothing.
     if (gains_data || daemon.is_reported) {
       excess_growth +=
           (compute_excess(percent_after) - compute_excess(percent_before)) * static_cast<double>(daemon.capacity_bytes);
     }
-    if (!gains_data || percent_after <= limit_percent) continue;
-    ++exceeding_count;
-    fullest = std::max(fullest, {percent_after, id});
+    if (gains_data && percent_after > limit_percent) final_excess.add_daemon(id, percent_after);
+    const bool is_relieved = percent_before > limit_percent && percent_after < percent_before;
+    const double peak_percent = after.get_peak_percent(daemon);
+    if (peak_percent > std::max(peak_limit_percent, before.get_peak_percent(daemon)) && !is_relieved)
+      peak_excess.add_daemon(id, peak_percent);
   }
-  if (exceeding_count == 0) return {};
-  if (has_variants) return {kVariantsRisk};
-  if (model.is_summary) return {.needs_reports = true};
-  if (excess_growth < 0 && fullest.first < thresholds.full_percent) return {};
-  const std::string others = exceeding_count == 1 ? "" : fmt::format(", and so would {} more", exceeding_count - 1);
-  return {fmt::format("daemon {} would be {:.0f}% full and exceed move_limit_percent {}{}", fullest.second,
-                      std::max(std::round(fullest.first), limit_percent + 1), thresholds.move_limit_percent, others)};
+  if (final_excess.daemon_count + peak_excess.daemon_count == 0) return {};
+  if (!model.is_complete) return {.needs_reports = true};
+  if (final_excess.daemon_count > 0 && !(excess_growth < 0 && final_excess.fullest.first < thresholds.full_percent))
+    return {final_excess.describe_risk("", "move_limit_percent", thresholds.move_limit_percent)};
+  if (peak_excess.daemon_count == 0) return {};
+  return {peak_excess.describe_risk("until the copies that leave it have moved, ", "full_percent",
+                                    thresholds.full_percent)};
 }
 
 }  // namespace
 
-// `ids` has as many elements as `summed.daemon_ids`.
-void CapacityProjection::replace_copies(SummedPool& summed, std::span<const DaemonId> ids) {
-  const size_t size = ids.size() / std::max<size_t>(summed.copy_bytes.size(), 1);
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if (summed.daemon_ids[index] == ids[index]) continue;
-    const uint64_t copy_bytes = summed.copy_bytes[index / size];
-    const DaemonId previous_id = std::exchange(summed.daemon_ids[index], ids[index]);
-    if (previous_id != map::kNoDaemon) {
-      placed_bytes_[previous_id] -= copy_bytes;
-      removed_bytes_[previous_id] += copy_bytes;
+void CapacityProjection::add_pool(PoolId id, int sign) {
+  const SummedPool& summed = summed_pools_.at(id);
+  const UsageModel::Pool& sizes = model_->pools.at(id);
+  for (uint32_t pg = 0; pg < summed.pg_count; ++pg) loads_.add_pg(sizes, pg, summed.pg_count, summed.get_ids(pg), sign);
+}
+
+void CapacityProjection::set_model(const std::shared_ptr<const UsageModel>& model) {
+  if (model == model_) return;
+  std::erase_if(summed_pools_, [&](const auto& entry) {
+    const auto& [id, summed] = entry;
+    if (const UsageModel::Pool* sizes = model->find_pool(id)) {
+      loads_.replace_sizes(model_->pools.at(id), *sizes, summed.pg_count,
+                           std::bind_front(&SummedPool::get_ids, &summed));
+      return false;
     }
-    if (ids[index] != map::kNoDaemon) placed_bytes_[ids[index]] += copy_bytes;
-  }
-}
-
-void CapacityProjection::remove_copies(SummedPool& summed) {
-  replace_copies(summed, std::vector(summed.daemon_ids.size(), map::kNoDaemon));
-}
-
-void CapacityProjection::sum_pool(const fb::Pool& pool) {
-  const std::span<const DaemonId> ids = placements_.get_pool(pool.id()).get_daemon_ids();
-  SummedPool& summed = summed_pools_[pool.id()];
-  if (summed.copy_bytes.size() != pool.pg_count() || summed.daemon_ids.size() != ids.size()) {
-    remove_copies(summed);
-    summed.daemon_ids.resize(ids.size(), map::kNoDaemon);
-    summed.copy_bytes.resize(pool.pg_count());
-    for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) summed.copy_bytes[pg] = model_->get_copy_bytes(pool, pg);
-  }
-  replace_copies(summed, ids);
-}
-
-void CapacityProjection::update_placed_bytes(const RecordSet& records) {
-  removed_bytes_.clear();
-  placements_.update_placements(records);
-  std::set<PoolId> pool_ids;
-  records.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
-    const auto* pool = map::decode_record<fb::Pool>(value);
-    if (pool == nullptr || key != map::make_pool_key(pool->id())) return true;
-    pool_ids.insert(pool->id());
-    sum_pool(*pool);
+    add_pool(id, -1);
     return true;
   });
-  for (auto& [id, summed] : summed_pools_) {
-    if (!pool_ids.contains(id)) remove_copies(summed);
-  }
-  std::erase_if(summed_pools_, [&](const auto& entry) { return !pool_ids.contains(entry.first); });
+  model_ = model;
 }
 
-bool CapacityProjection::add_variants(const Change& change, PlacedBytes& bytes_after, PlacedBytes& freed_bytes) {
-  if (change.after_highest_weights) {
-    const PlacedBytes lowest_bytes = placed_bytes_;
-    update_placed_bytes(*change.after_highest_weights);
-    PlacedBytes highest_bytes = placed_bytes_;
-    add_bytes(highest_bytes, removed_bytes_);
-    // The reservation has the lowest weights, so the gains of the highest must count as used too.
-    const PlacedBytes gained_bytes = subtract_bytes(highest_bytes, lowest_bytes);
-    add_bytes(bytes_after, gained_bytes);
-    add_bytes(freed_bytes, gained_bytes);
+void CapacityProjection::update_pool(PoolId id, const PoolPlacements& placements) {
+  const std::span<const DaemonId> ids = placements.get_daemon_ids();
+  const auto pg_count = static_cast<uint32_t>(placements.is_updated.size());
+  SummedPool& summed = summed_pools_[id];
+  if (summed.pg_count != pg_count || summed.daemon_ids.size() != ids.size()) {
+    add_pool(id, -1);
+    summed = {pg_count, {ids.begin(), ids.end()}};
+    return add_pool(id, 1);
   }
-  // Whatever an override names, a daemon gains at most one copy of its PG. During a split it also moves the children.
-  uint64_t copy_bytes = 0;
-  for (const auto& [pool_id, pg] : change.varied_pgs) {
-    const auto* pool = map::find_decoded<fb::Pool>(change.after, map::make_pool_key(pool_id));
-    if (pool == nullptr || pg >= pool->pg_count() || map::get_placement_pg_count(*pool) != pool->pg_count())
-      return false;
-    copy_bytes += model_->get_copy_bytes(*pool, pg);
+  const UsageModel::Pool& sizes = model_->pools.at(id);
+  const size_t size = ids.size() / std::max(pg_count, 1U);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (summed.daemon_ids[index] == ids[index]) continue;
+    const auto pg = static_cast<uint32_t>(index / size);
+    loads_.add_pg(sizes, pg, pg_count, summed.get_ids(pg), -1);
+    std::ranges::copy(ids.subspan(pg * size, size), &summed.daemon_ids[pg * size]);
+    loads_.add_pg(sizes, pg, pg_count, summed.get_ids(pg), 1);
   }
-  for (const auto& [id, daemon] : model_->daemons) bytes_after[id] += copy_bytes;
+}
+
+bool CapacityProjection::update_loads(const RecordSet& records, const std::function<bool()>& is_cancelled) {
+  const auto has_data = [this](PoolId id) { return model_->find_pool(id) != nullptr; };
+  if (!placements_.update_placements(records, has_data, is_cancelled)) return false;
+  std::erase_if(summed_pools_, [this](const auto& entry) {
+    if (placements_.get_pools().contains(entry.first)) return false;
+    add_pool(entry.first, -1);
+    return true;
+  });
+  for (const auto& [id, placements] : placements_.get_pools()) update_pool(id, placements);
   return true;
 }
 
-CapacityProjection::Verdict CapacityProjection::judge_change(const std::shared_ptr<const UsageModel>& model,
-                                                             const Change& change) {
-  if (model->is_summary && !covers_reporting_daemons(*model, change.after)) return {.needs_reports = true};
-  if (std::exchange(model_, model) != model) {
-    summed_pools_.clear();
-    placed_bytes_.clear();
-  }
-  update_placed_bytes(change.before_forced_writes ? *change.before_forced_writes : change.before);
-  const PlacedBytes initial_bytes = placed_bytes_;
-  if (change.before_forced_writes) update_placed_bytes(change.before);
-  PlacedBytes bytes_before = placed_bytes_;
-  update_placed_bytes(change.after);
-  PlacedBytes bytes_after = placed_bytes_;
-  PlacedBytes freed_bytes = change.is_group ? removed_bytes_ : subtract_bytes(initial_bytes, bytes_after);
-  if (change.is_group) add_bytes(bytes_after, freed_bytes);
-  const bool has_variants = change.after_highest_weights || !change.varied_pgs.empty();
-  if (has_variants && !add_variants(change, bytes_after, freed_bytes)) return {kVariantsRisk};
-  for (const auto& reserved_bytes : change.reserved_freed_bytes) {
-    add_bytes(bytes_before, *reserved_bytes);
-    add_bytes(bytes_after, *reserved_bytes);
-  }
+void CapacityProjection::prepare_placements(const std::shared_ptr<const UsageModel>& model, const RecordSet& records) {
+  set_model(model);
+  if (count_pgs(records, *model) <= kMaxAnalyzedPgCount) update_loads(records, nullptr);
+}
+
+std::optional<CapacityProjection::Verdict> CapacityProjection::judge_change(
+    const std::shared_ptr<const UsageModel>& model, RecordSet records, const Writes& forced_writes,
+    const Writes& writes, const std::function<bool()>& is_cancelled) {
+  if (is_cancelled()) return std::nullopt;
+  apply_writes(records, forced_writes);
+  RecordSet changed_records = records;
+  apply_writes(changed_records, writes);
+  if (model->exceeds_pg_limit || count_pgs(changed_records, *model) > kMaxAnalyzedPgCount)
+    return Verdict{fmt::format("capacity cannot be checked with more than {} PGs", kMaxAnalyzedPgCount)};
+  apply_cleanups(records);
+  apply_cleanups(changed_records);
+  set_model(model);
+  // The next judgement needs the placements of the committed map too, so their work is never wasted.
+  if (!update_loads(records, forced_writes.empty() ? nullptr : is_cancelled)) return std::nullopt;
+  const DaemonLoads loads_before = loads_;
+  if (!update_loads(changed_records, is_cancelled)) return std::nullopt;
   // The thresholds of the same request apply.
-  Verdict verdict =
-      compare_usage(*model, map::read_capacity_thresholds(change.after), bytes_before, bytes_after, has_variants);
-  verdict.freed_bytes = std::make_shared<const PlacedBytes>(std::move(freed_bytes));
-  return verdict;
+  return compare_loads(*model, map::read_capacity_thresholds(changed_records), loads_before, loads_);
 }
 
 }  // namespace clustermap::controller

@@ -11,6 +11,8 @@
 #include "controller/batch_schedule.h"
 #include "controller/blocklist_expiry.h"
 #include "controller/capacity_guard.h"
+#include "controller/deferred_mark_ins.h"
+#include "controller/guarded_commands.h"
 #include "controller/liveness_tracker.h"
 #include "controller/notice_queue.h"
 #include "controller/peering_tracker.h"
@@ -93,8 +95,7 @@ class Controller {
             loop, replica_.get_state(), records_, [this] { return tracker_.list_suspect_daemons(get_service_time()); },
             std::bind_front(&ReplicaClient::send_request, &replica_)),
         capacity_(loop, replica_.get_state()),
-        balancer_(loop, replica_.get_state(), read_settings(config).balancer,
-                  std::bind_front(&CapacityGuard::answer_query, &capacity_)),
+        balancer_(loop, replica_.get_state(), read_settings(config).balancer, capacity_),
         tick_timer_(loop) {
     tick_timer_.start_periodic(kTickInterval, [this] { handle_tick(); });
   }
@@ -105,7 +106,17 @@ class Controller {
     BatchSchedule schedule;
     bool is_waiting_for_reply = false;
     RejectedCommands rejections{};
+    std::string permit{};  // The evidence of its commands.
   };
+  // For a kind of command that may move data.
+  struct GuardedPipeline {
+    GuardedCommands commands;
+    Pipeline unguarded{BatchSchedule()};
+  };
+
+  GuardedPipeline make_guarded_pipeline(GuardedCommands::Kind kind) {
+    return {{kind, replica_.get_state(), capacity_, std::bind_front(&Controller::submit_permitted_command, this)}};
+  }
 
   ServiceTime get_service_time() const { return std::chrono::duration_cast<ServiceTime>(service_time_); }
 
@@ -133,9 +144,10 @@ class Controller {
     return true;
   }
 
-  void clear_reports(ServiceTime now) {
+  void clear_reports() {
     status_.clear_notices();
-    capacity_.clear_requests(now);
+    for (GuardedPipeline* pipeline : {&mark_outs_, &mark_ins_, &pool_steps_}) pipeline->commands.clear_commands();
+    capacity_.clear_requests();
   }
 
   void add_epoch(std::optional<std::vector<std::string_view>> changed_keys) {
@@ -148,7 +160,7 @@ class Controller {
     // The time for the first reports starts again when the daemons are admitted.
     if (const bool is_restoring_now = is_restoring(records_);
         std::exchange(is_restoring_, is_restoring_now) != is_restoring_now) {
-      clear_reports(get_service_time());
+      clear_reports();
     }
     peering_.add_epoch(replica_.get_state().records, replica_.get_state().epoch, changed_keys, get_service_time());
     status_.add_epoch(changed_keys, get_service_time());
@@ -175,7 +187,6 @@ class Controller {
     const feed::TimePoint now = os::BootClock::now();
     pb::DaemonNoticeBatch batch;
     if (!batch.ParseFromString(message.payload())) return;
-    if (batch.has_usage_summary()) return capacity_.set_summary(batch.usage_summary(), get_service_time());
     if (batch.has_daemon_delays()) slow_paths_.add_delays(message.source(), batch.daemon_delays(), get_service_time());
     if (relay_clocks_.add_batch(message.source(), batch, now, std::bind_front(&Controller::add_notice, this, now))) {
       pb::RelayQuery probe;
@@ -191,7 +202,7 @@ class Controller {
     };
     if (!batch.query().checks_capacity()) return status_.answer_query(batch.query(), send_answer);
     // The verdict must not rest on an older analysis than /v1/usage has shown.
-    capacity_.advance_time(status_.get_usage_model(), get_service_time());
+    capacity_.advance_time(status_.get_usage_model(), get_service_time(), replica_.get_cluster_time_ms());
     capacity_.answer_query(batch.query(), send_answer);
   }
 
@@ -217,10 +228,10 @@ class Controller {
       // Releases old versions while no epoch arrives, and the memory of a replica process that was replaced.
       add_epoch(std::vector<std::string_view>());
     }
-    if (!is_leading()) return clear_reports(now);
+    if (!is_leading()) return clear_reports();
     // A restoring generation takes commands, so it answers their queries like any leader that has no reports.
     status_.advance_time(now);
-    capacity_.advance_time(status_.get_usage_model(), now);
+    capacity_.advance_time(status_.get_usage_model(), now, replica_.get_cluster_time_ms());
     if (is_restoring_ && is_scan_due) status_.scan_reports(now);
     if (!is_leader) return;
     submit_sources(now);
@@ -232,9 +243,11 @@ class Controller {
     if (!boots_.is_waiting_for_reply)
       run_paced(next_boot_time_, [&] { submit_due_commands(boots_, tracker_.list_boots(now)); });
     submit_peering_batch(now);
-    if (is_scan_due) plan_moves(now);
-    if (capacity_.take_permission_change() || is_scan_due) submit_moves();
+    if (is_scan_due) balancer_.advance_time(status_.get_analysis(), now);
+    balancer_steps_.permit = balancer_.get_step_permit();
+    submit_due_commands(balancer_steps_, balancer_.list_steps());
     if (!is_scan_due) return;
+    submit_moves(now);
     submit_due_commands(witness_changes_, tracker_.get_witness_changes(),
                         {.first_report_time = std::nullopt, .is_conclusive = true});
     const int64_t expiry_time_ms = replica_.get_status().expiry_time_ms();
@@ -242,31 +255,30 @@ class Controller {
                         {.first_report_time = std::nullopt, .is_conclusive = true});
     status_.scan_reports(now);
     submit_due_commands(fullness_changes_, status_.list_fullness_changes());
+    submit_due_commands(usage_updates_, status_.get_analysis().usage_updates,
+                        {.first_report_time = std::nullopt, .is_conclusive = true});
     send_warnings(now);
-    send_usage_summary();
   }
 
-  void plan_moves(ServiceTime now) {
-    balancer_.advance_time(status_.get_analysis(), now);
-    capacity_.set_commands(CapacityGuard::CommandKind::kMarkOut,
-                           tracker_.list_mark_outs(now, status_.get_analysis().are_all_pgs_active()));
+  void submit_moves(ServiceTime now) {
+    const auto submit_commands = [&](GuardedPipeline& pipeline, const std::vector<PlannedCommand>& commands) {
+      pipeline.unguarded.permit = pipeline.commands.get_unguarded_evidence();
+      submit_due_commands(pipeline.unguarded, pipeline.commands.set_commands(commands, now));
+    };
+    submit_commands(mark_outs_, tracker_.list_mark_outs(now, status_.get_analysis().are_all_pgs_active()));
+    submit_commands(mark_ins_, deferred_mark_ins_.list_commands(records_, status_.get_usage_model().get(), now));
     const auto is_clean = std::bind_front(&StatusMonitor::is_pool_clean, &status_);
-    capacity_.set_commands(CapacityGuard::CommandKind::kPoolStep,
-                           pool_stepper_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
+    submit_commands(pool_steps_, pool_stepper_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
   }
 
-  void submit_moves() {
-    submit_due_commands(balancer_steps_, balancer_.list_steps());
-    submit_due_commands(mark_outs_, capacity_.list_permitted_commands(CapacityGuard::CommandKind::kMarkOut));
-    submit_due_commands(pool_steps_, capacity_.list_permitted_commands(CapacityGuard::CommandKind::kPoolStep));
-  }
-
-  void send_usage_summary() {
-    auto summary = capacity_.take_summary();
-    if (!summary) return;
-    pb::DaemonNoticeBatch payload;
-    *payload.mutable_usage_summary() = *std::move(summary);
-    replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_CONTROLLER, payload);
+  void submit_permitted_command(std::string body, std::string permit, GuardedCommands::ReplyHandler on_reply) {
+    pb::ReplicaRequest request;
+    add_command(request, std::move(body)).set_evidence(std::move(permit));
+    request.mutable_submit()->set_single_epoch(true);
+    replica_.send_request(std::move(request), [on_reply = std::move(on_reply)](const pb::ReplicaEvent& reply) {
+      log_unapplied_commands(reply);
+      on_reply(reply);
+    });
   }
 
   void request_beacons(ServiceTime now) {
@@ -281,22 +293,26 @@ class Controller {
     pb::ControllerWarnings& message = *payload.mutable_controller_warnings();
     for (const auto& warnings : {tracker_.list_warnings(now), status_.list_warnings(), peering_.list_warnings(now),
                                  slow_paths_.list_warnings(records_, now), pool_stepper_.list_warnings(now),
-                                 capacity_.list_warnings(), balancer_.list_warnings()}) {
+                                 mark_outs_.commands.list_warnings(now), mark_ins_.commands.list_warnings(now),
+                                 pool_steps_.commands.list_warnings(now), balancer_.list_warnings()}) {
       message.mutable_warnings()->Add(warnings.begin(), warnings.end());
     }
-    for (const Pipeline* pipeline : {&failures_, &boots_, &witness_changes_, &mark_outs_, &expiries_,
-                                     &fullness_changes_, &pool_steps_, &balancer_steps_}) {
+    for (const Pipeline* pipeline :
+         {&failures_, &boots_, &witness_changes_, &mark_outs_.unguarded, &mark_ins_.unguarded, &expiries_,
+          &fullness_changes_, &usage_updates_, &pool_steps_.unguarded, &balancer_steps_}) {
       pipeline->rejections.append_warning(now, *message.mutable_warnings());
     }
     if (const auto epoch = status_.get_oldest_needed_epoch()) message.set_oldest_needed_epoch(*epoch);
     replica_.send_routed_message(pb::RoutedMessage::ALL_MEMBERS, pb::ROLE_GATEWAY, payload);
   }
 
-  void add_command(pb::ReplicaRequest& request, std::string body, std::string_view principal = kControllerPrincipal) {
+  pb::Command& add_command(pb::ReplicaRequest& request, std::string body,
+                           std::string_view principal = kControllerPrincipal) {
     pb::Command& command = *request.mutable_submit()->add_commands();
     command.set_principal(std::string(principal));
     command.set_request_id(fmt::format("{:016x}", next_request_number_++));
     command.set_body(std::move(body));
+    return command;
   }
 
   void submit_sources(ServiceTime now) {
@@ -335,7 +351,7 @@ class Controller {
     pipeline.rejections.retain_commands(pending);
     CommandBodies bodies = pipeline.schedule.select_batch(pending, get_service_time(), evidence);
     pb::ReplicaRequest request;
-    for (const std::string& body : bodies) add_command(request, body);
+    for (const std::string& body : bodies) add_command(request, body).set_evidence(pipeline.permit);
     if (!request.has_submit()) return;
     request.mutable_submit()->set_single_epoch(true);
     pipeline.is_waiting_for_reply = true;
@@ -362,9 +378,13 @@ class Controller {
   AutoBalancer balancer_;
   PeeringTracker peering_{records_, status_.get_table()};
   PoolStepper pool_stepper_;
+  DeferredMarkIns deferred_mark_ins_;
   BlocklistExpiry blocklist_expiry_;
   Pipeline failures_{BatchSchedule(BatchSchedule::kMaxFailureBatchSize)};
-  Pipeline boots_, witness_changes_, mark_outs_, expiries_, fullness_changes_, pool_steps_, balancer_steps_;
+  Pipeline boots_, witness_changes_, expiries_, fullness_changes_, usage_updates_, balancer_steps_;
+  GuardedPipeline mark_outs_ = make_guarded_pipeline(GuardedCommands::Kind::kMarkOut);
+  GuardedPipeline mark_ins_ = make_guarded_pipeline(GuardedCommands::Kind::kMarkIn);
+  GuardedPipeline pool_steps_ = make_guarded_pipeline(GuardedCommands::Kind::kPoolStep);
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();
   net::Clock::duration service_time_{};

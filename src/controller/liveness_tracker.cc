@@ -9,6 +9,7 @@
 #include "base/backoff.h"
 #include "base/encoding.h"
 #include "base/features.h"
+#include "controller/deferred_mark_ins.h"
 #include "map/copies.h"
 #include "map/flags.h"
 #include "map/racks.h"
@@ -170,7 +171,8 @@ void LivenessTracker::scan_daemons(ServiceTime now) {
       (daemon->up() ? up_daemons : down_daemons).push_back(daemon);
       up_surpluses[to_view(daemon->rack())] += daemon->up() ? 1 : -1;
       if (daemon->up()) live_racks.insert(to_view(daemon->rack()));
-      if (daemon->up() && !daemon->is_in() && daemon->mark_in_on_boot()) held_ids_.noin.push_back(daemon->id());
+      if (daemon->up() && !daemon->is_in() && daemon->mark_in_on_boot() && !awaits_mark_in(records_, *daemon))
+        held_ids_.noin.push_back(daemon->id());
     }
     return true;
   });

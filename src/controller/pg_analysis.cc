@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/stored_usage.h"
 #include "controller/weight_check.h"
 #include "map/acting_requests.h"
 #include "map/copies.h"
@@ -216,21 +217,31 @@ std::vector<pb::DaemonUsage> PgAnalyzer::list_daemon_usage() const {
 }
 
 void PgAnalyzer::update_usage_model(bool examines_pgs, bool are_reports_pending) {
-  // If every report has expired, the disks are as full as they were.
-  if (!has_reports() && has_recorded_reports_ && usage_model_ != nullptr && usage_model_->is_complete) return;
-  UsageModel model = examines_pgs && has_reports() ? build_usage_model(*this, usage_model_.get()) : UsageModel();
-  model.is_complete = !are_reports_pending || std::ranges::none_of(daemons_, [](const auto& entry) {
-    const Daemon& daemon = entry.second;
-    return daemon.report == nullptr && daemon.record->up() && daemon.record->fullness() != fb::Fullness::Unreported;
-  });
-  usage_model_ = std::make_shared<const UsageModel>(std::move(model));
+  const bool is_complete =
+      !are_reports_pending || (usage_model_ != nullptr && usage_model_->is_complete) ||
+      std::ranges::none_of(daemons_, [](const auto& entry) {
+        const Daemon& daemon = entry.second;
+        return daemon.report == nullptr && daemon.record->up() && daemon.record->fullness() != fb::Fullness::Unreported;
+      });
+  if (!examines_pgs || !expects_reports()) {
+    usage_model_ = std::make_shared<const UsageModel>(
+        UsageModel{.is_complete = is_complete, .exceeds_pg_limit = expects_reports()});
+    return;
+  }
+  if (usage_model_ == nullptr || usage_model_->daemons.empty())
+    usage_model_ = std::make_shared<const UsageModel>(read_stored_usage(records_));
+  // Without stored figures, the first reports alone would give a model that the later ones can only partly correct.
+  usage_model_ = std::make_shared<const UsageModel>(is_complete || !usage_model_->daemons.empty()
+                                                        ? build_usage_model(*this, *usage_model_, is_complete)
+                                                        : UsageModel());
 }
 
 PgAnalysis PgAnalyzer::compute_analysis(bool are_reports_pending) {
-  const bool examines_pgs = (has_reports() || has_failed_daemon_) && try_update_pgs();
+  const bool examines_pgs = (expects_reports() || has_failed_daemon_) && try_update_pgs();
   update_usage_model(examines_pgs, are_reports_pending);
   PgAnalysis analysis{.daemons = list_daemon_usage(),
                       .usage_model = usage_model_,
+                      .usage_updates = list_usage_updates(records_, *usage_model_),
                       .weight_mismatches = list_weight_mismatches(*this),
                       .expects_reports = expects_reports()};
   for (const auto& [id, pool] : pools_) {

@@ -23,6 +23,7 @@ struct PgAnalysis {
   std::map<PoolId, PoolAnalysis> pools{};
   std::vector<pb::DaemonUsage> daemons{};
   std::shared_ptr<const UsageModel> usage_model{};
+  CommandBodies usage_updates{};                 // See list_usage_updates().
   std::vector<std::string> weight_mismatches{};  // See list_weight_mismatches().
   bool expects_reports = false;                  // Some daemon has reported, now or to an earlier leader.
   // The first epoch that a PG may need in order to peer. UINT64_MAX if all are clean, or if no reports are expected.

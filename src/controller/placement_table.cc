@@ -7,6 +7,8 @@
 namespace clustermap::controller {
 namespace {
 
+constexpr uint64_t kCancellationInterval = 256;  // In placements.
+
 void place_pg(PoolPlacements& placements, const RecordSet& records, map::TopologyViews topology, const fb::Pool& pool,
               uint32_t pg) {
   auto located = map::locate_pg(records, topology, pool, pg);
@@ -178,7 +180,12 @@ void PlacementTable::mark_pinned_pgs(const RecordSet& records, const Changes& ch
   });
 }
 
-void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool, const Changes& changes) {
+const map::Topology& PlacementTable::get_topology(const fb::Pool& pool) const {
+  return topologies_.find(map::to_view(pool.device_class()))->second;
+}
+
+bool PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool, const Changes& changes,
+                                 const std::function<bool()>& is_cancelled) {
   const std::string device_class(map::to_view(pool.device_class()));
   const map::Topology& topology = topologies_.try_emplace(device_class, records, device_class).first->second;
   const auto previous_topology = changes.previous_topologies.find(device_class);
@@ -186,17 +193,22 @@ void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool,
   const map::BlockTopologyView& blocks = map::TopologyViews(topology).blocks;
   std::vector<map::BlockSubset> moved_daemons;
   double max_weight = 0;
+  bool has_new_location = false;  // Only a daemon in one can complete a PG that has too few.
   for (const DaemonId id : changes.moved_ids) {
     const auto* daemon = blocks.find_daemon(id);
     if (daemon == nullptr) continue;
     map::add_subset_daemon(moved_daemons, *daemon);
     max_weight = std::max(max_weight, daemon->weight);
+    const auto* previous =
+        has_moved_daemons ? map::TopologyViews(previous_topology->second).blocks.find_daemon(id) : nullptr;
+    has_new_location |= previous == nullptr || previous->domains != daemon->domains;
   }
   PoolPlacements& placements = pools_.at(pool.id());
   const uint32_t shard_count = map::get_draw_shard_count(pool);
   std::optional<map::PlacementFilter> filter;  // Constructing it compares all hosts, and most pools do not need it.
   const auto may_move_pg = [&](uint32_t pg) {
     const float cutoff = placements.cutoffs[pg];
+    if (has_new_location && !placements.is_full(pg)) return true;
     if (cutoff != kNoCutoff)
       return may_precede_cutoff(moved_daemons, max_weight, placements.seeds[pg], shard_count, cutoff);
     if (!filter) filter.emplace(previous_topology->second, topology);
@@ -215,11 +227,13 @@ void PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool,
       continue;
     }
     place_pg(placements, records, topology, pool, pg);
-    ++computed_count_;
+    if (++computed_count_ % kCancellationInterval == 0 && is_cancelled && is_cancelled()) return false;
   }
+  return true;
 }
 
-void PlacementTable::update_placements(const RecordSet& records) {
+bool PlacementTable::update_placements(const RecordSet& records, const std::function<bool(PoolId)>& includes_pool,
+                                       const std::function<bool()>& is_cancelled) {
   Changes changes = find_changes(records);
   update_topologies(records, changes);
   std::vector<const fb::Pool*> pools;
@@ -227,6 +241,7 @@ void PlacementTable::update_placements(const RecordSet& records) {
   records.scan_records(map::kPoolPrefix, {}, [&](std::string_view key, std::string_view value) {
     const auto* pool = map::decode_record<fb::Pool>(value);
     if (pool == nullptr || key != map::make_pool_key(pool->id())) return true;
+    if (includes_pool && !includes_pool(pool->id())) return true;
     pools.push_back(pool);
     auto node = previous_pools.extract(pool->id());
     if (node && map::has_same_rule(map::find_decoded<fb::Pool>(records_, key), pool)) {
@@ -238,12 +253,17 @@ void PlacementTable::update_placements(const RecordSet& records) {
     return true;
   });
   mark_pinned_pgs(records, changes);
-  for (const fb::Pool* pool : pools) update_pool(records, *pool, changes);
+  bool is_finished = true;
+  for (const fb::Pool* pool : pools) {
+    is_finished = is_finished && update_pool(records, *pool, changes, is_cancelled);
+    if (!is_finished) pools_.erase(pool->id());
+  }
   std::erase_if(topologies_, [&](const auto& entry) {
     return std::ranges::none_of(pools, [&](auto* pool) { return map::to_view(pool->device_class()) == entry.first; });
   });
   // The other sections are larger, and this table may not be updated again for a long time.
   for (const Section section : {Section::kTopology, Section::kPools}) records_.copy_section(section, records);
+  return is_finished;
 }
 
 }  // namespace clustermap::controller

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 
 #include "map/placement.h"
@@ -42,6 +43,9 @@ class PoolPlacements {
   bool may_use_daemon(uint32_t pg, const DaemonFilter& filter) const;
   // The same for one daemon, without false positives.
   bool uses_daemon(uint32_t pg, DaemonId id) const;
+  bool is_full(uint32_t pg) const {
+    return std::ranges::count(get_daemon_ids().subspan(size_t{pg} * size_, size_), map::kNoDaemon) == 0;
+  }
   // The daemons of all PGs, with map::kNoDaemon for each copy that has none.
   std::span<const DaemonId> get_daemon_ids() const { return daemon_ids_; }
   // For a PG whose daemons and acting set are unchanged. `up_states` may omit any daemon.
@@ -67,8 +71,14 @@ class PoolPlacements {
 // The placement of every PG. An update places only the PGs that the changes since the previous one can affect.
 class PlacementTable {
  public:
-  void update_placements(const RecordSet& records);
+  // Omits the pools that `includes_pool` rejects. Returns false after `is_cancelled`, and then lacks the pools that it
+  // has not finished, until the next update. Both functions may be null.
+  bool update_placements(const RecordSet& records, const std::function<bool(PoolId)>& includes_pool = nullptr,
+                         const std::function<bool()>& is_cancelled = nullptr);
 
+  const std::map<PoolId, PoolPlacements>& get_pools() const { return pools_; }
+  // That of a pool of get_pools().
+  const map::Topology& get_topology(const fb::Pool& pool) const;
   // `id` is that of a pool in the records of the last update.
   const PoolPlacements& get_pool(PoolId id) const { return pools_.at(id); }
   // The number of placements that all updates have computed.
@@ -80,7 +90,8 @@ class PlacementTable {
   Changes find_changes(const RecordSet& records) const;
   void update_topologies(const RecordSet& records, Changes& changes);
   void mark_pinned_pgs(const RecordSet& records, const Changes& changes);
-  void update_pool(const RecordSet& records, const fb::Pool& pool, const Changes& changes);
+  bool update_pool(const RecordSet& records, const fb::Pool& pool, const Changes& changes,
+                   const std::function<bool()>& is_cancelled);
 
   RecordSet records_;
   std::map<std::string, map::Topology, std::less<>> topologies_;  // By device class.

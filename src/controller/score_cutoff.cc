@@ -33,14 +33,13 @@ uint64_t compute_seed(const fb::Pool& pool, uint32_t pg) {
 
 float compute_cutoff(const BlockTopologyView& topology, const fb::Pool& pool, const map::Placement& placement,
                      std::span<const uint32_t> override_ids) {
-  if (map::uses_version_1(pool, placement.pg) || placement.daemons.size() != pool.size()) return kNoCutoff;
+  if (map::uses_version_1(pool, placement.pg)) return kNoCutoff;
   const uint64_t seed = compute_seed(pool, placement.pg);
   const uint32_t shard_count = map::get_draw_shard_count(pool);
   double score = 0;
   for (uint32_t index = 0; index < placement.daemons.size(); ++index) {
     const std::optional<DaemonId> id = placement.daemons[index];
-    if (!id) return kNoCutoff;
-    if (index < override_ids.size() && override_ids[index] == *id) continue;
+    if (!id || (index < override_ids.size() && override_ids[index] == *id)) continue;
     score = std::max(score, find_first_score(topology, *id, seed, pool.erasure_k() > 0 ? index : 0, shard_count));
   }
   return std::nextafter(static_cast<float>(score), kNoCutoff);

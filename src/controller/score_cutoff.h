@@ -14,8 +14,9 @@ inline constexpr float kNoCutoff = std::numeric_limits<float>::infinity();
 
 uint64_t compute_seed(const fb::Pool& pool, uint32_t pg);
 
-// Returns kNoCutoff if the PG uses version 1, lacks a daemon, or has drawn one that no early draw names. A daemon that
-// has the same index in `override_ids` was not drawn, so a PG that its override fills has the least cutoff.
+// Returns kNoCutoff if the PG uses version 1, or has drawn a daemon that no early draw names. A daemon that has the
+// same index in `override_ids` was not drawn, so a PG that its override fills has the least cutoff. The rule forbids
+// all later draws of a PG that lacks a daemon, so its cutoff holds while no daemon appears in another location.
 float compute_cutoff(const map::BlockTopologyView& topology, const fb::Pool& pool, const map::Placement& placement,
                      std::span<const uint32_t> override_ids);
 

@@ -19,8 +19,7 @@ using nlohmann::json;
 constexpr int kIdleTimeFactor = 3;
 // Of commands, and again of readers, so that no reader can displace a command.
 constexpr ptrdiff_t kMaxQueryCount = 1024;
-// A daemon reports at least every 5 s.
-constexpr ServiceTime kReportArrivalTime{6000};
+constexpr ServiceTime kReportArrivalTime = StatusTable::kReportArrivalTime;
 constexpr ServiceTime kReadRetryDelay{5000};
 
 }  // namespace
@@ -159,14 +158,16 @@ std::optional<bool> StatusMonitor::evaluate_pool_fullness(const fb::Pool& pool, 
 }
 
 CommandBodies StatusMonitor::list_fullness_changes() const {
-  const uint32_t full_percent = map::read_capacity_thresholds(records_).full_percent;
+  const fb::CapacityThresholdsT thresholds = map::read_capacity_thresholds(records_);
   CommandBodies bodies;
   for (const auto& [id, report] : table_.get_reports()) {
     const auto* daemon = map::find_decoded<fb::Daemon>(records_, map::make_daemon_key(id));
     if (daemon == nullptr || !daemon->up() || daemon->up_from_epoch() != report->up_from_epoch) continue;
     const bool was_full = daemon->fullness() == fb::Fullness::Full;
-    const bool is_full =
-        report->get_used_ratio() >= (full_percent - (was_full ? map::kFullHysteresisPercent : 0)) / 100.0;
+    // A flag that earlier thresholds have set is judged anew.
+    const uint32_t hysteresis_percent =
+        was_full && daemon->version() > thresholds.version ? map::kFullHysteresisPercent : 0;
+    const bool is_full = report->get_used_ratio() >= (thresholds.full_percent - hysteresis_percent) / 100.0;
     if (is_full == was_full && daemon->fullness() != fb::Fullness::Unreported) continue;
     bodies.push_back(fmt::format(R"({{"type":"daemon.set_full","id":{},"up_from_epoch":{},"full":{}}})", id,
                                  daemon->up_from_epoch(), is_full));

@@ -46,6 +46,8 @@ struct DaemonReport {
 class StatusTable {
  public:
   static constexpr std::chrono::seconds kReportLifetime{15};
+  // A daemon reports at least every 5 s.
+  static constexpr std::chrono::seconds kReportArrivalTime{6};
   // Further PGs count as unreported.
   static constexpr size_t kMaxPgReportCount = 1 << 21;
   static constexpr size_t kMaxPgReportsPerDaemon = 1 << 15;

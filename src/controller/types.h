@@ -13,7 +13,7 @@ namespace clustermap::controller {
 using ServiceTime = std::chrono::milliseconds;
 // JSON bodies of internal commands.
 using CommandBodies = std::vector<std::string>;
-// An internal command with the record that it writes, for the CapacityGuard.
+// An internal command with the record that it writes, for GuardedCommands.
 struct PlannedCommand {
   std::string body;
   std::string subject{};  // The daemon's id or the pool's name.

@@ -23,7 +23,10 @@ void BlockSelector::select_remaining() {
                       ? kNoLimit
                       : estimate_score_limit(draw_count, topology_.get_total_weight(), shard_count_);
     add_candidates(score_limit);
+    const uint32_t previous_count = used_domains_.get_count();
     assign_candidates();
+    // With too few failure domains, generating all remaining draws would take a hundred times as long as a placement.
+    if (used_domains_.get_count() == previous_count && !has_permitted_daemon()) break;
   }
   if (is_erasure_ || used_domains_.is_full()) return;
   for (size_t index = daemons_.size(); index-- > 0;) {
@@ -45,6 +48,22 @@ bool BlockSelector::is_block_excluded(const Block& block) const {
   if (block.has_one_site && !used_domains_.is_site_available(domains.site)) return true;
   return block.has_one_rack && rule_.get_domain_type() == fb::FailureDomain::Rack &&
          !used_domains_.is_domain_available(domains);
+}
+
+bool BlockSelector::has_permitted_daemon() const {
+  for (const BlockTopologyView::Page& page : topology_.get_pages()) {
+    for (const Block& block : page.blocks) {
+      if (is_block_excluded(block)) continue;
+      // Neighboring ids usually have one host, and so one verdict.
+      const DomainHashes* forbidden_domains = nullptr;
+      for (const Daemon& daemon : block.daemons) {
+        if (forbidden_domains != nullptr && *forbidden_domains == daemon.domains) continue;
+        if (used_domains_.can_add(daemon.domains)) return true;
+        forbidden_domains = &daemon.domains;
+      }
+    }
+  }
+  return false;
 }
 
 // The draws for each shard that usually suffice. It affects only the speed.

@@ -44,6 +44,7 @@ class BlockSelector {
   void assign_daemon(size_t index, const Daemon& daemon);
   bool is_shard_assigned(uint32_t shard) const { return (assigned_shard_mask_ >> shard & 1) != 0; }
   bool is_block_excluded(const Block& block) const;
+  bool has_permitted_daemon() const;
   double estimate_draw_count() const;
   // These add the permitted draws with a score below `score_limit`.
   void add_candidates(double score_limit);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "module/batch_conditions.h"
+#include "module/commands/capacity_permit.h"
 #include "module/commands/change_guard.h"
 #include "module/commands/deleted_overrides.h"
 #include "module/commands/evidence_guard.h"
@@ -124,10 +125,9 @@ class Execution {
     write_output(abi::Channel::kTraits, {reinterpret_cast<const char*>(&traits), sizeof traits});
   }
 
-  Status apply_commands() {
+  Status apply_commands(CapacityPermit& capacity) {
     if (is_batch_) RETURN_IF_ERROR(replace_checkpoint(transaction_, document_));
     ChangeGuard guard(transaction_, is_batch_);
-    CapacityPrecondition capacity;
     for (size_t index = 0; index < commands_.size(); ++index) {
       const bool is_exempt = is_exempt_from_guard(commands_[index]);
       if (is_exempt) RETURN_IF_ERROR(guard.check_changes());
@@ -233,10 +233,12 @@ Status run_command(const Request& request) {
   host_add_fuel(is_preview ? abi::kMaxFuel : execution.compute_fuel());
   transaction.evidence = request.evidence;
   RETURN_IF_ERROR(advance_import(transaction, *document, request.principal, *caller));
-  RETURN_IF_ERROR(execution.apply_commands());
+  CapacityPermit capacity;
+  RETURN_IF_ERROR(execution.apply_commands(capacity));
   RETURN_IF_ERROR(check_changes_condition(transaction, *document));
   RETURN_IF_ERROR(check_preconditions(transaction));
   if (is_preview) return write_preview(transaction, execution.is_batch(), find_read_scope(*caller));
+  RETURN_IF_ERROR(capacity.apply_permit(transaction, caller->role == Role::kController));
   record_placement_change(transaction);
   write_response(transaction);
   return {};

@@ -20,20 +20,6 @@ Status check_change(const HostRecords& records, const Transaction::Change& chang
   return kind->check_change(records, change.key, change.previous_value, change.value);
 }
 
-Error describe_conflict(const fb::Daemon& daemon, const map::DomainHashes& domains, const map::PlacementRule& rule,
-                        const map::UsedDomains& used_domains) {
-  const auto make_conflict = [&](const auto&... problem) {
-    return make_error(kFailedPrecondition, "daemons", "daemon ", daemon.id(), problem...);
-  };
-  if (!rule.permits_site(domains.site)) return make_conflict(" is not in a site that the pool uses");
-  if (used_domains.is_domain_available(domains)) {
-    return make_conflict(" exceeds the pool's copies_per_site ", rule.get_site_limit(), " in site ",
-                         to_view(daemon.site()));
-  }
-  return make_conflict(" shares the failure domain ", get_domain_name(daemon, rule.get_domain_type()),
-                       " with another element of daemons");
-}
-
 }  // namespace
 
 Status check_changes(const Transaction& transaction, size_t first_change_index) {
@@ -59,29 +45,36 @@ std::string_view hide_token_hash(std::string_view key) {
 
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,
                       std::span<const DaemonId> daemon_ids, OverrideCheck check) {
-  if (pg >= pool.pg_count()) {
-    return make_error(kFailedPrecondition, "pg", "pg ", pg, " is not less than the pool's pg_count ", pool.pg_count());
-  }
-  if (daemon_ids.size() != pool.size()) {
-    return make_error(kFailedPrecondition, "daemons", "daemons has ", daemon_ids.size(),
-                      " elements, but the pool's size is ", pool.size());
-  }
-  const std::string_view device_class = to_view(pool.device_class());
+  using enum map::OverrideViolation::Kind;
+  const auto violation = map::find_override_violation(records, pool, pg, daemon_ids, check);
+  if (!violation) return {};
+  const DaemonId id = violation->daemon_id;
+  const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
   const map::PlacementRule rule = map::make_pg_rule(pool, pg);
-  map::UsedDomains used_domains(rule);
-  for (const DaemonId id : daemon_ids) {
-    if (id == map::kNoDaemon && pool.placement_version() > 1) continue;
-    const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
-    if (daemon == nullptr)
+  const auto make_conflict = [id](const auto&... problem) {
+    return make_error(kFailedPrecondition, "daemons", "daemon ", id, problem...);
+  };
+  switch (violation->kind) {
+    case kPg:
+      return make_error(kFailedPrecondition, "pg", "pg ", pg, " is not less than the pool's pg_count ",
+                        pool.pg_count());
+    case kSize:
+      return make_error(kFailedPrecondition, "daemons", "daemons has ", daemon_ids.size(),
+                        " elements, but the pool's size is ", pool.size());
+    case kMissingDaemon:
       return make_error(kNotFound, "daemons", "daemon ", static_cast<int32_t>(id), " does not exist");
-    if (check == OverrideCheck::kPinned || (check == OverrideCheck::kActiveDaemons && !is_active(*daemon))) continue;
-    if (!device_class.empty() && to_view(daemon->device_class()) != device_class) {
-      return make_error(kFailedPrecondition, "daemons", "daemon ", id, " lacks the pool's device_class ", device_class);
-    }
-    const map::DomainHashes domains = map::hash_domains(*daemon);
-    if (!used_domains.try_add(domains)) return describe_conflict(*daemon, domains, rule, used_domains);
+    case kDeviceClass:
+      return make_conflict(" lacks the pool's device_class ", to_view(pool.device_class()));
+    case kSite:
+      return make_conflict(" is not in a site that the pool uses");
+    case kCopiesPerSite:
+      return make_conflict(" exceeds the pool's copies_per_site ", rule.get_site_limit(), " in site ",
+                           to_view(daemon->site()));
+    case kFailureDomain:
+      break;
   }
-  return {};
+  return make_conflict(" shares the failure domain ", get_domain_name(*daemon, rule.get_domain_type()),
+                       " with another element of daemons");
 }
 
 bool has_strict_overrides(const RecordReader& records, PoolId pool_id) {

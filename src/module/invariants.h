@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/ids.h"
+#include "map/override_check.h"
 #include "module/transaction.h"
 
 // What every map satisfies. Invariants are no stricter than readers need, so a module with narrower validation still
@@ -19,8 +20,7 @@ Status check_stored_record(const HostRecords& records, std::string_view key,
 // Returns the part of `key` that an error may name.
 std::string_view hide_token_hash(std::string_view key);
 
-// How much of its pool's rule and device class an override must obey.
-enum class OverrideCheck { kAllDaemons, kActiveDaemons, kPinned };
+using map::OverrideCheck;
 
 // Checks that `daemon_ids` can be the override of `pg`. The error names the field of override.set that is at fault.
 Status check_override(const RecordReader& records, const fb::Pool& pool, uint32_t pg,

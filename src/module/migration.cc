@@ -5,6 +5,7 @@
 
 #include "base/record_format.h"
 #include "base/section.h"
+#include "map/capacity_state.h"
 #include "module/commands/removal_marks.h"
 #include "module/dependent_records.h"
 #include "module/errors.h"
@@ -219,6 +220,11 @@ Status delete_key(Step& step, std::string_view key) {
   return {};
 }
 
+// An earlier module does not maintain the records of the capacity guard.
+bool drops_capacity_records(const Step& step) {
+  return step.formats.source_format >= 6 && step.formats.target_format < 6;
+}
+
 // The first byte of a key selects its section.
 constexpr Pass kPasses[] = {
     // A preparation runs these kPreparedPassCount passes. Their records are most of the map, and add to no total.
@@ -244,6 +250,7 @@ constexpr Pass kPasses[] = {
     {map::kTokenPrefix, register_token_owner},
     {map::kFenceOwnerPrefix, prune_fence_scope<map::kFenceOwnerPrefix>},
     {kFencePoolsPrefix, prune_fence_scope<kFencePoolsPrefix>},
+    {.prefix = map::kCapacityPrefix, .migrate_key = delete_key, .is_needed = drops_capacity_records},
     // Only a restore by release 0.5 or earlier reads these.
     {"s/bootstrap_id", delete_key},
     {"s/restore_", delete_key},

@@ -34,12 +34,8 @@ Status schedule_cleanup(Transaction& transaction, PoolId pool_id, uint32_t next_
 Status delete_obsolete_override(Transaction& transaction, const fb::Pool* pool, std::string_view key,
                                 std::string_view value) {
   const auto* entry = map::decode_record<fb::Override>(value);
-  if (pool == nullptr || entry == nullptr) return transaction.delete_record(key);
-  OverrideCheck check = pool->placement_version() == 1 ? OverrideCheck::kAllDaemons : OverrideCheck::kActiveDaemons;
-  if (entry->is_pinned()) check = OverrideCheck::kPinned;
-  const Status is_valid =
-      check_override(transaction, *pool, entry->pg(), {entry->daemons()->data(), entry->daemons()->size()}, check);
-  return is_valid ? Status() : transaction.delete_record(key);
+  const bool is_obsolete = pool == nullptr || entry == nullptr || map::is_override_obsolete(transaction, *pool, *entry);
+  return is_obsolete ? transaction.delete_record(key) : Status();
 }
 
 // Clears `has_room` if it leaves some of the client's namespaces to a later request.

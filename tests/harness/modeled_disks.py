@@ -26,13 +26,11 @@ class ModeledDisks:
         self.cluster, self.member = cluster, cluster.members[0]
         self.copy_bytes = 68_000
         self.is_recovering = True
-        self._connections = {}
+        self._connections: dict[int, Any] = {}
+        self._lock = threading.Lock()  # For the connections.
         for daemon_id in range(9):
             device_class = "ssd" if daemon_id % 3 else "hdd"
-            credentials = create_daemon(cluster, daemon_id, host=f"server{daemon_id // 3}", device_class=device_class)
-            connection = send_hello(cluster, self.member.subscriber_port, credentials, features=ALL_FEATURES)
-            expect_event(connection, "heartbeat")
-            self._connections[daemon_id] = connection
+            self._connect_daemon(daemon_id, host=f"server{daemon_id // 3}", device_class=device_class)
         wait_until(self._boot_daemons, "the boots")
         pool = {"name": "a", "pg_count": self.PG_COUNT, "size": 3} | self.POOL_FIELDS
         cluster.apply_command({"type": "pool.create"} | pool)
@@ -73,6 +71,18 @@ class ModeledDisks:
     def stop_daemon(self, daemon_id: int) -> None:
         self._stopped_ids = self._stopped_ids | {daemon_id}
 
+    def add_daemon(self, daemon_id: int, **fields: Any) -> None:
+        """Creates and boots a further disk of the same size."""
+        with self._lock:
+            self._connect_daemon(daemon_id, **fields)
+            wait_until(self._boot_daemons, "the boot")
+
+    def _connect_daemon(self, daemon_id: int, **fields: Any) -> None:
+        credentials = create_daemon(self.cluster, daemon_id, **fields)
+        connection = send_hello(self.cluster, self.member.subscriber_port, credentials, features=ALL_FEATURES)
+        expect_event(connection, "heartbeat")
+        self._connections[daemon_id] = connection
+
     def _boot_daemons(self) -> bool:
         down_ids = [daemon["id"] for daemon in self.list_daemons() if not daemon["up"]]
         for daemon_id in down_ids:
@@ -111,4 +121,5 @@ class ModeledDisks:
                         self._holder_ids = placements
             except (KeyError, OSError):  # A read has timed out, or has failed during a change of leader.
                 continue
-            self._send_reports(current_epoch, placements)
+            with self._lock:
+                self._send_reports(current_epoch, placements)

@@ -126,6 +126,7 @@ std::vector<SampleCommand> make_sample_commands() {
   return {
       {"operator", make_daemon_creation(24, 0, 0)},
       {kControllerPrincipal, make_daemon_boot(24)},
+      {kControllerPrincipal, R"({"type": "daemon.auto_in", "id": 24, "up_from_epoch": 1})"_json},
       {kControllerPrincipal, R"({"type": "daemon.set_source", "id": 24, "source_address": "10.1.0.24"})"_json},
       {kControllerPrincipal, R"({"type": "daemon.set_full", "id": 24, "up_from_epoch": 1, "full": true})"_json},
       {kControllerPrincipal, R"({"type": "daemon.fail", "id": 24, "up_from_epoch": 1, "reason": "reports"})"_json},
@@ -150,6 +151,8 @@ std::vector<SampleCommand> make_sample_commands() {
       {"operator",
        R"({"type": "capacity_threshold.set", "nearly_full_percent": 80, "move_limit_percent": 85, "full_percent": 97})"_json},
       {"operator", R"({"type": "capacity_threshold.reset"})"_json},
+      {kControllerPrincipal, R"({"type": "usage.store", "name": "may_overfill", "value": "MQ=="})"_json},
+      {kControllerPrincipal, R"({"type": "usage.store", "name": "may_overfill", "value": ""})"_json},
       {"operator", R"({"type": "daemon.mark_out", "id": 1})"_json},
       {"operator", R"({"type": "daemon.mark_in", "id": 1})"_json},
       {"operator", R"({"type": "daemon.mark_down", "id": 1})"_json},

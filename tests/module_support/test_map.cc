@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/encoding.h"
+#include "base/evidence.h"
 #include "base/features.h"
 #include "base/record_format.h"
+#include "map/capacity_state.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "module/indexes.h"
@@ -102,7 +104,12 @@ void TestMap::add_evidence(pb::Invocation& invocation) {
   const bool has_reports = module::read_totals(records).reporting_count > 0;
   if (is_in_body("inject") || (!has_reports && std::ranges::none_of(kGuardedVerbs, is_in_body))) return;
   const std::string preconditions = invoke_natively(records, abi::Operation::kAdmit, invocation).preconditions();
-  if (!preconditions.empty()) command.set_evidence(fmt::format("{}d{}\n", preconditions, timestamp_ms));
+  if (preconditions.empty()) return;
+  abi::Claims evidence(preconditions);
+  evidence.add_claim(abi::ClaimKind::kDeadline, timestamp_ms);
+  if (evidence.contains(abi::ClaimKind::kFitsCapacity))
+    evidence.add_claim(abi::ClaimKind::kMoveIndex, map::read_capacity_state(records).move_index);
+  command.set_evidence(evidence.encode());
 }
 
 pb::InvocationResult TestMap::run_operation(abi::Operation operation, const pb::Command& command) {

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from clustermap import RejectedError, UnavailableError
+from clustermap import RefusedError, RejectedError, UnavailableError
 from clustermapctl import arguments as shared
 from clustermapctl import selection, values
 from clustermapctl.operation import Argument, Invocation, Operation, UsageError
@@ -119,8 +119,9 @@ def _apply_steps(
         try:
             _check_overflow(invocation, plan)
             _apply_commands(invocation, plan["commands"])
-        except RejectedError:
-            if (rejection_count := rejection_count + 1) > _MAX_REJECTION_COUNT:
+        except (RejectedError, RefusedError) as error:
+            is_retried = isinstance(error, RejectedError) or error.field == "capacity"
+            if not is_retried or (rejection_count := rejection_count + 1) > _MAX_REJECTION_COUNT:
                 raise
             time.sleep(_POLL_INTERVAL_S)
         else:

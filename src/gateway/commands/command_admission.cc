@@ -7,6 +7,7 @@
 #include "base/section.h"
 #include "map/capacity_thresholds.h"
 #include "map/placement_inputs.h"
+#include "map/pool_cleanup.h"
 #include "module/abi.h"
 #include "records/sha256.h"
 
@@ -55,12 +56,26 @@ pb::ControllerQuery make_capacity_query(const abi::Claims& preconditions, const 
   if (!preconditions.contains(ClaimKind::kFitsCapacity)) return query;
   query.set_checks_capacity(true);
   const std::vector<uint64_t> forced_hashes = preconditions.list_numbers(ClaimKind::kForcedRecord);
+  const std::vector<uint64_t> unmoved_hashes = preconditions.list_numbers(ClaimKind::kUnmovedRecord);
   for (const pb::Write& write : result.writes()) {
-    if (!map::is_placement_key(write.key()) && write.key() != map::kCapacityThresholdsKey) continue;
-    const bool is_forced = std::ranges::binary_search(forced_hashes, abi::hash_key(write.key()));
+    const bool is_cleanup = write.key().starts_with(map::kPoolCleanupPrefix);
+    if (!is_cleanup && !map::is_placement_key(write.key()) && write.key() != map::kCapacityThresholdsKey) continue;
+    const uint64_t hash = abi::hash_key(write.key());
+    if (std::ranges::binary_search(unmoved_hashes, hash)) continue;
+    // The controller applies a cleanup both before and after `writes`, so each part gets the deletions that it causes.
+    const bool is_forced = is_cleanup ? !forced_hashes.empty() : std::ranges::binary_search(forced_hashes, hash);
     *(is_forced ? query.add_forced_writes() : query.add_writes()) = write;
   }
   return query;
+}
+
+// A permit of the capacity guard is verified at apply, so only its refusal must rest on a current map.
+bool needs_current_map(const pb::InvocationResult& result) {
+  if (!is_submittable(result)) return true;
+  abi::Claims preconditions(result.preconditions());
+  for (const ClaimKind kind : {ClaimKind::kFitsCapacity, ClaimKind::kForcedRecord, ClaimKind::kUnmovedRecord})
+    preconditions.remove_claims(kind);
+  return !preconditions.is_empty();
 }
 
 }  // namespace
@@ -114,9 +129,7 @@ Effect CommandAdmission::handle_dry_run(pb::Invocation& invocation, const pb::In
   command_.Swap(invocation.mutable_command());
   if (result == nullptr) return refuse_command(make_worker_timeout_error());
   // A newer epoch may have another role for the caller, another module, records on which nothing traps, or a copy less.
-  if (!options_.is_current && (!is_submittable(*result) || !result->preconditions().empty())) {
-    return enter_state(State::kReadBarrier, WaitForReadBarrier{});
-  }
+  if (!options_.is_current && needs_current_map(*result)) return enter_state(State::kReadBarrier, WaitForReadBarrier{});
   if (!is_submittable(*result)) return refuse_command(result->error(), result->verdict());
   if (options_.is_preview && result->has_error()) {
     Finish outcome;
@@ -139,8 +152,9 @@ Effect CommandAdmission::check_preconditions(const pb::InvocationResult& result,
     capacity_query_ = make_capacity_query(preconditions, result);
   }
   preconditions.remove_claims(ClaimKind::kForcedRecord);
-  // No change of another record makes the check of capacity stale, so such a command waits for a guarded one too.
-  command_.set_may_move_pg(result.may_move_pg() &&
+  preconditions.remove_claims(ClaimKind::kUnmovedRecord);
+  // A command with only a check of capacity waits for a guarded one too, unless the hold is its own.
+  command_.set_may_move_pg(result.may_move_pg() && !has_placement_hold_ &&
                            preconditions.get_count() == (capacity_query_.checks_capacity() ? 1 : 0));
   if (!preconditions.is_empty()) command_.set_evidence(preconditions.encode() + abi::encode_deadline(timestamp_ms));
   FeatureMask features = 0;
@@ -163,10 +177,11 @@ Effect CommandAdmission::check_risks() {
   return enter_state(State::kRiskCheck, QueryController{std::exchange(risk_query_, {})});
 }
 
-// It is the last check, because the controller reserves what it permits.
+// It is the last check, because the controller waits for what it permits.
 Effect CommandAdmission::check_capacity() {
   if (!capacity_query_.checks_capacity()) return submit_command();
   capacity_query_.set_is_preview(options_.is_preview);
+  capacity_query_.set_is_repeated(has_placement_hold_);
   return enter_state(State::kCapacityCheck, QueryController{std::exchange(capacity_query_, {})});
 }
 
@@ -174,6 +189,7 @@ Effect CommandAdmission::handle_controller_answer(const Result<pb::ControllerAns
   CHECK_INVARIANT(state_ == State::kRiskCheck || state_ == State::kCapacityCheck);
   if (!answer) return refuse_command(answer.error());
   if (!answer->risks().empty()) {
+    if (!options_.is_current) return enter_state(State::kReadBarrier, WaitForReadBarrier{});
     return deny_command(fmt::format("this is not safe ({})", fmt::join(answer->risks(), "; ")),
                         state_ == State::kCapacityCheck ? "capacity" : "");
   }
@@ -205,6 +221,7 @@ Effect CommandAdmission::handle_submit_answer(const pb::SubmitAnswer& answer, Cl
   }
   const pb::CommandError& error = answer.has_result() ? answer.result().error() : pb::CommandError::default_instance();
   if (error.code() != ErrorCode::kStaleEvidence) return finish({answer});
+  has_placement_hold_ |= error.message() == abi::kStalePlacementMessage;
   if (submission_count_ >= kMinAttemptCount && now - start_time_ >= kRetryTimeout)
     return refuse_command(error, Verdict::OK);
   return enter_state(State::kBackoff, StartTimer{kRetryBackoff.get_delay(submission_count_ - 1)});

@@ -113,6 +113,7 @@ class CommandAdmission {
   Clock::time_point start_time_;
   State state_ = State::kNew;
   int submission_count_ = 0;
+  bool has_placement_hold_ = false;     // A result has made the leader hold other changes of placement.
   pb::Command command_;                 // In kDryRun, the effect has it.
   pb::ControllerQuery risk_query_;      // Of the latest dry run.
   pb::ControllerQuery capacity_query_;  // Likewise.

@@ -1,5 +1,6 @@
 #include "map/capacity_thresholds.h"
 
+#include "map/capacity_state.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
@@ -26,6 +27,21 @@ Status reset_thresholds(Transaction& transaction, const Command& command) {
   return transaction.delete_record(map::kCapacityThresholdsKey);
 }
 
+Status store_usage(Transaction& transaction, const Command& command) {
+  const std::string_view value = command.fields.get_text("value");
+  transaction.send_write(concatenate_text(map::kStoredUsagePrefix, command.fields.get_text("name")),
+                         value.empty() ? OptionalValue() : value);
+  return {};
+}
+
+Status validate_usage_value(JsonValue& value) {
+  return value.text.size() <= abi::kMaxValueBytes ? Status()
+                                                  : make_value_error("at most ", abi::kMaxValueBytes, " bytes");
+}
+
+constexpr ValueType kUsageValue = make_string_type("Text", validate_usage_value);
+constexpr Field kUsageFields[] = {{"name", kName, "The group of daemons or PGs"},
+                                  {"value", kUsageValue, "Its sizes; empty to delete them"}};
 constexpr const ValueType& kPercent = kInteger<map::kMinThresholdPercent, 100>;
 constexpr Field kThresholdFields[] = {
     {"nearly_full_percent", kPercent, "Health warns from this usage on (default: 85)", kOptional},
@@ -46,6 +62,12 @@ constexpr CommandType kThresholdTypes[] = {
      .summary = "Return the thresholds for the usage of a daemon's capacity to their defaults",
      .example = "{}",
      .apply_command = reset_thresholds},
+    {.name = "usage.store",
+     .role = Role::kController,
+     .summary = "Record sizes from the status reports, for the capacity guard of later leaders",
+     .details = "It makes no epoch",
+     .fields = kUsageFields,
+     .apply_command = store_usage},
 };
 
 }  // namespace

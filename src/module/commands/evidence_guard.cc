@@ -1,8 +1,6 @@
 #include "module/commands/evidence_guard.h"
 
-#include <bit>
 #include <charconv>
-#include <set>
 
 #include "map/copies.h"
 #include "map/placement_inputs.h"
@@ -41,30 +39,6 @@ bool may_move_pg(const Transaction::Change& change) {
   if (change.key.starts_with(map::kDaemonPrefix)) return has_changed_input(change, map::has_same_position);
   if (change.key.starts_with(map::kPoolPrefix)) return has_changed_input(change, map::has_same_rule);
   return map::is_placement_key(change.key);
-}
-
-// A command changes only some fields of a daemon or a pool, so its verdict is valid only with the others that were
-// judged. It writes an override whole.
-uint64_t hash_judged_fields(const Transaction::Change& change) {
-  if (!change.value || change.key.starts_with(map::kOverridePrefix)) return 0;
-  constexpr uint64_t kMultiplier = 0x9e37'79b9'7f4a'7c15;
-  uint64_t hash = abi::hash_key(change.key);
-  const auto add_numbers = [&hash](std::initializer_list<uint64_t> numbers) {
-    for (const uint64_t number : numbers) hash = std::rotl((hash ^ number) * kMultiplier, 32);
-  };
-  const auto hash_text = [](const flatbuffers::String* text) { return abi::hash_key(map::to_view(text)); };
-  if (change.key.starts_with(map::kDaemonPrefix)) {
-    if (const auto* daemon = map::decode_record<fb::Daemon>(*change.value)) {
-      add_numbers({daemon->weight(), daemon->is_in() ? 1U : 0U, hash_text(daemon->host()), hash_text(daemon->rack()),
-                   hash_text(daemon->site()), hash_text(daemon->device_class())});
-    }
-  } else if (const auto* pool = map::decode_record<fb::Pool>(*change.value)) {
-    add_numbers({pool->pg_count(), pool->size(), static_cast<uint64_t>(pool->failure_domain()), pool->copies_per_site(),
-                 pool->placement_version(), hash_text(pool->device_class())});
-    if (pool->sites() == nullptr) return hash;
-    for (const flatbuffers::String* site : *pool->sites()) add_numbers({hash_text(site)});
-  }
-  return hash;
 }
 
 bool depends_on_placement(const abi::Claims& preconditions) {
@@ -128,35 +102,6 @@ void require_safety(Transaction& transaction, const Command& command, ClaimKind 
 void require_up_daemons(Transaction& transaction, const Command& command, PoolId pool_id) {
   if (!command.is_forced && read_totals(transaction).up_count > 0)
     transaction.preconditions.add_claim(ClaimKind::kSafeMinSize, pool_id);
-}
-
-void CapacityPrecondition::record_command(const Transaction& transaction, bool is_exempt) {
-  is_exempt_.resize(transaction.get_changes().size(), is_exempt);
-}
-
-void CapacityPrecondition::add_claims(Transaction& transaction) const {
-  const auto changes = transaction.get_changes();
-  const auto is_judged = [&](size_t index) {
-    return !is_exempt_[index] &&
-           map::may_move_data(changes[index].key, changes[index].previous_value, changes[index].value);
-  };
-  size_t index = 0;
-  while (index < is_exempt_.size() && !is_judged(index)) ++index;
-  if (index == is_exempt_.size() || read_totals(transaction).reporting_count == 0) return;
-  uint64_t fields_hash = 0;
-  for (size_t judged_index = index; judged_index < is_exempt_.size(); ++judged_index) {
-    if (is_judged(judged_index)) fields_hash += hash_judged_fields(changes[judged_index]);
-  }
-  transaction.preconditions.add_claim(ClaimKind::kFitsCapacity, fields_hash);
-  if (transaction.get_header().operation == abi::Operation::kApply || std::ranges::count(is_exempt_, true) == 0) return;
-  std::set<std::string_view> judged_keys;
-  for (; index < is_exempt_.size(); ++index) {
-    if (is_judged(index)) judged_keys.insert(changes[index].key);
-  }
-  for (const Transaction::Change& change : changes) {
-    if (map::is_placement_key(change.key) && !judged_keys.contains(change.key))
-      transaction.preconditions.add_claim(ClaimKind::kForcedRecord, abi::hash_key(change.key));
-  }
 }
 
 Status check_preconditions(Transaction& transaction) {

@@ -10,18 +10,6 @@ void require_safety(Transaction& transaction, const Command& command, abi::Claim
 // The same for the higher `min_size` of a pool.
 void require_up_daemons(Transaction& transaction, const Command& command, PoolId pool_id);
 
-// Requires evidence that the request fits the daemons' capacity, if a command that is not exempt may have moved data.
-class CapacityPrecondition {
- public:
-  // Call after each command of the request, in order.
-  void record_command(const Transaction& transaction, bool is_exempt);
-  // Call after the last command.
-  void add_claims(Transaction& transaction) const;
-
- private:
-  std::vector<bool> is_exempt_;  // By change.
-};
-
 // Call it after the last command of a request, so that forced commands are judged too. A dry run reports the
 // preconditions. Otherwise returns `stale_evidence` unless the evidence covers them and still holds, or
 // `unsafe_change` for a denial.

@@ -1,6 +1,7 @@
 // The controller's commands. Each names the boot that it concerns, so a delayed or repeated one changes nothing.
 #include <algorithm>
 
+#include "map/capacity_state.h"
 #include "map/flags.h"
 #include "map/tombstones.h"
 #include "module/capacity.h"
@@ -48,8 +49,27 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   daemon.addresses.clear();
   for (const JsonValue& address : command.fields.get_member("addresses").children)
     daemon.addresses.push_back(address.text);
-  if (daemon.mark_in_on_boot && check_flag_unset(transaction, "noin", daemon)) daemon.is_in = true;
+  if (daemon.mark_in_on_boot && !daemon.is_in && check_flag_unset(transaction, "noin", daemon)) {
+    // A boot waits for no check of capacity, so the controller marks the daemon in once that fits.
+    if (transaction.find_record(map::kMayOverfillKey) && daemon.weight > 0) {
+      transaction.send_write(map::make_deferred_mark_in_key(daemon.id), concatenate_text(daemon.up_from_epoch));
+    } else {
+      daemon.is_in = true;
+    }
+  }
   if (daemon.is_in) daemon.mark_in_on_boot = false;
+  return {};
+}
+
+Status mark_booted_daemon_in(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
+  RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
+  if (daemon.is_in) return {};
+  if (!daemon.up || !daemon.mark_in_on_boot)
+    return make_error(kFailedPrecondition, "id", "daemon ", daemon.id, " waits for no mark-in");
+  RETURN_IF_ERROR(check_flag_unset(transaction, "noin", daemon));
+  transaction.send_write(map::make_deferred_mark_in_key(daemon.id), std::nullopt);
+  daemon.is_in = true;
+  daemon.mark_in_on_boot = false;
   return {};
 }
 
@@ -178,6 +198,11 @@ constexpr CommandType kLivenessTypes[] = {
      .summary = "Mark a daemon up, and in if it is new, replaced or was marked out automatically",
      .fields = kBootFields,
      .apply_command = update_daemon<boot_daemon>},
+    {.name = "daemon.auto_in",
+     .role = Role::kController,
+     .summary = "Mark a daemon in whose boot has left that to the capacity guard",
+     .fields = kBootIdentityFields,
+     .apply_command = update_daemon<mark_booted_daemon_in>},
     {.name = "daemon.cancel_boot",
      .role = Role::kController,
      .summary = "Renew the `up_from_epoch` of a down daemon that has shut down",

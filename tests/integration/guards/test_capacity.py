@@ -2,6 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import json
+import os
+import signal
+import time
 
 import pytest
 
@@ -149,6 +153,118 @@ def test_new_leader_refuses_before_it_has_reports(create_disks):
     leader = disks.cluster.wait_for_leader()
     transfer_leadership(next(member for member in disks.cluster.members if member is not leader))
     assert_refusal(disks.cluster.resolve_command(MARK_OUT))
+
+
+class Version2Disks(ModeledDisks):
+    POOL_FIELDS = {"placement_version": 2}
+
+
+def signal_role(member, role, signal_number):
+    for process_id in member.find_process_ids(role):
+        os.kill(process_id, signal_number)
+
+
+def request_leadership(member):
+    """Unlike transfer_leadership(), asks no other member, whose gateway may be paused."""
+    member.send_request("POST", "/v1/leader/transfer", {"member_id": member.id})
+    return member.get_status()["leader_id"] == member.id
+
+
+def find_fitting_moves(disks):
+    """Returns two moves to daemon 0, of which it has the space for only one."""
+    moves = list_moves(disks, 1, 0)
+    free_count = int(0.9 * disks.CAPACITY_BYTES / disks.copy_bytes) - sum(0 in ids for ids in disks.list_placements())
+    disks.cluster.apply_command(make_batch(*moves[2:free_count + 1]))
+    return moves[:2]
+
+
+@pytest.mark.parametrize("trigger", ["nothing", "forced_write", "leader_change"])
+def test_delayed_permit_cannot_fill_a_daemon_beside_a_later_one(create_cluster, trigger):
+    """The pauses aim at the moment between a permit and its submission. The assertions hold for any other too."""
+    cluster = create_cluster(member_count=3)
+    with contextlib.closing(Version2Disks(cluster)) as disks, concurrent.futures.ThreadPoolExecutor() as executor:
+        disks.is_recovering = False
+        first_move, second_move = find_fitting_moves(disks)
+        leader = cluster.wait_for_leader()
+        paused_member, other_member = sorted(set(cluster.members) - {leader}, key=lambda member: -member.id)
+        signal_role(leader, "controller", signal.SIGSTOP)
+        try:
+            first = executor.submit(paused_member.send_command, first_move, request_id="first")
+            time.sleep(0.3)
+            signal_role(paused_member, "gateway", signal.SIGSTOP)
+            signal_role(leader, "controller", signal.SIGCONT)
+            time.sleep(0.3)
+            if trigger == "forced_write":
+                daemon_ids = [2 if daemon_id == 0 else daemon_id for daemon_id in first_move["daemons"]]
+                other_member.send_command(first_move | {"daemons": daemon_ids, "force": True})
+            elif trigger == "leader_change":
+                wait_until(lambda: request_leadership(other_member), "the transfer")
+            other_member.send_command(second_move, request_id="second")
+        finally:
+            signal_role(leader, "controller", signal.SIGCONT)
+            signal_role(paused_member, "gateway", signal.SIGCONT)
+        first.result()
+        responses = [cluster.resolve_command(first_move, "first"), cluster.resolve_command(second_move, "second")]
+        (refusal,) = [response for response in responses if response.status != 200]
+        assert refusal.json["error"]["code"] == "unsafe_change"
+        assert sum(0 in ids for ids in disks.list_placements()) <= 0.9 * disks.CAPACITY_BYTES / disks.copy_bytes
+
+
+def test_limit_of_a_down_daemon_outlasts_a_restart_of_all_members(create_disks):
+    disks = create_disks()
+    cluster = disks.cluster
+    disks.is_recovering = False
+    disks.stop_daemon(0)
+    wait_until(lambda: not disks.list_daemons()[0]["up"], "the stop")
+    wait_until(lambda: count_stored_groups(disks) == 4, "the stored sizes")
+    disks.close()
+    cluster.kill_nodes()
+    cluster.start()
+    assert_refusal(cluster.resolve_command({"type": "daemon.reweight", "id": 0, "weight": 4}))
+    cluster.apply_command({"type": "daemon.reweight", "id": 0, "weight": 1.001})
+
+
+def count_stored_groups(disks):
+    """Nine daemons with one pool have four."""
+    items = disks.member.get("/v1/commands?limit=1000").json["items"]
+    return len({json.loads(item["body"])["name"] for item in items if '"usage.store"' in item.get("body", "")})
+
+
+def test_mark_in_at_a_boot_is_held_until_it_fits(create_cluster):
+    cluster = create_cluster(member_count=1)
+    with contextlib.closing(Version2Disks(cluster)) as disks:
+        wait_until(lambda: count_stored_groups(disks) == 4, "the stored sizes")
+        disks.add_daemon(9, host="server0", weight=4)
+        warning = wait_until(lambda: find_warning(disks, "mark_in_held"), "the warning")
+        assert "daemons 9 is held back, because daemon 9 would be" in warning["message"]
+        assert disks.list_daemons()[9]["up"] and not disks.list_daemons()[9]["in"]
+
+        cluster.apply_command({"type": "daemon.reweight", "id": 9, "weight": 1})
+        wait_until(lambda: disks.list_daemons()[9]["in"], "the mark-in")
+        wait_until(lambda: not find_warning(disks, "mark_in_held"), "the end of the warning")
+
+
+def test_daemons_that_fail_together_are_marked_out_in_one_epoch(create_disks):
+    disks = create_disks(settings={"controller": {"down_out_seconds": 1}})
+    disks.copy_bytes //= 4
+    disks.cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})
+    for daemon_id in (0, 3, 6):
+        disks.stop_daemon(daemon_id)
+    wait_until(lambda: sum(not daemon["up"] for daemon in disks.list_daemons()) == 3, "the stops")
+    disks.cluster.apply_command({"type": "flag.unset", "flag": "noout", "scope": "cluster"})
+    # The third would leave less than 75% of the weight in, so the module rejects a batch with all.
+    wait_until(lambda: sum(not daemon["in"] for daemon in disks.list_daemons()) == 2, "two mark-outs")
+    assert len({daemon["version"] for daemon in disks.list_daemons() if not daemon["in"]}) == 1
+
+
+def test_higher_full_percent_clears_the_flag_at_once(create_disks):
+    disks = create_disks()
+    items = disks.member.get("/v1/usage").json["daemons"]
+    percents = [100 * item["used_bytes"] / item["capacity_bytes"] for item in items]
+    names = ("nearly_full_percent", "move_limit_percent", "full_percent")
+    for full_percent, is_full in (int(max(percents)), True), (int(max(percents)) + 1, False):
+        disks.cluster.apply_command({"type": "capacity_threshold.set"} | dict.fromkeys(names, full_percent))
+        wait_until(lambda: any(daemon.get("full") for daemon in disks.list_daemons()) == is_full, "the flags")
 
 
 def test_restoring_generation_answers_like_a_leader_without_reports(create_disks):

@@ -134,6 +134,24 @@ class BalancerTest : public testing::Test {
   std::optional<std::string> pool_name;
 };
 
+// A step that the capacity guard holds needs room, which only a balanced pool has.
+TEST_F(BalancerTest, BalancesAPoolDuringAConversionOrASplit) {
+  add_daemons(48);
+  fb::PoolT converting_pool = test::make_pool(1, 1024, 3);
+  converting_pool.placement_version = 2;
+  converting_pool.pinned_pg_count = 870;
+  converting_pool.pinned_failure_domain = fb::FailureDomain::Rack;
+  add_pool(converting_pool);
+  EXPECT_GT(apply_steps(0.05), 0);
+  expect_balance();
+
+  fb::PoolT splitting_pool = test::make_pool(2, 1024, 3);
+  splitting_pool.placement_pg_count = 560;
+  add_pool(splitting_pool);
+  EXPECT_GT(apply_steps(0.05), 0);
+  expect_balance();
+}
+
 TEST_F(BalancerTest, ReachesTheWeightedMeanWithTheFewestMovesInBoundedSteps) {
   add_daemons(160, [](fb::DaemonT& daemon) {
     daemon.weight *= 1 + daemon.id % 3;

@@ -1,6 +1,8 @@
 #include "controller/copy_guard.h"
+#include "controller/deferred_mark_ins.h"
 #include "gateway/commands/command_admission.h"
 #include "gateway/commands/command_declarations.h"
+#include "map/capacity_state.h"
 #include "module/commands/table.h"
 #include "unit/guards/storage_model.h"
 #include "unit/module/fixture.h"
@@ -231,29 +233,134 @@ TEST_F(EvidenceTest, EveryUnforcedChangeOfPlacementNeedsACheckOfCapacityOnceADae
   EXPECT_FALSE(abi::Claims(mark_down.evidence()).contains(abi::ClaimKind::kFitsCapacity));
 }
 
-TEST_F(EvidenceTest, CheckOfCapacityBecomesStaleOnlyByAnotherFieldOfItsRecord) {
-  map.apply_valid_command(make_daemon_command("mark_out", 1));
-  record_reports();
-  const auto get_permitted_command = [this](const json& body) {
+// Daemon 1 is out.
+class CapacityPermitTest : public EvidenceTest {
+ protected:
+  CapacityPermitTest() {
+    map.apply_valid_command(make_daemon_command("mark_out", 1));
+    record_reports();
+  }
+
+  pb::Command get_permitted_command(const json& body, abi::ClaimKind kind = abi::ClaimKind::kCapacityGeneration) {
     Admission admission({.is_current = true}, {});
     auto dry_run = std::get<Admission::RunDryRun>(admission.start(make_command(body.dump())));
     dry_run.invocation.set_timestamp_ms(map.timestamp_ms);
     const pb::InvocationResult result = invoke_natively(map.records, abi::Operation::kAdmit, dry_run.invocation);
-    admission.handle_dry_run(dry_run.invocation, &result);
-    return std::get<Admission::SubmitCommand>(admission.handle_controller_answer(pb::ControllerAnswer())).command;
-  };
+    Admission::Effect effect = admission.handle_dry_run(dry_run.invocation, &result);
+    if (std::holds_alternative<Admission::QueryController>(effect)) {
+      const map::CapacityState state = map::read_capacity_state(map.records);
+      abi::Claims permit;
+      permit.add_claim(kind, kind == abi::ClaimKind::kMoveIndex            ? state.move_index
+                             : kind == abi::ClaimKind::kCapacityGeneration ? state.generation
+                                                                           : state.strict_generation);
+      pb::ControllerAnswer answer;
+      answer.set_evidence(permit.encode());
+      effect = admission.handle_controller_answer(answer);
+    }
+    return std::get<Admission::SubmitCommand>(effect).command;
+  }
+  // Returns the result of `command` after `change` with a permit of `kind`. Both are then undone.
+  std::string apply_after_move(const pb::Command& command, const json& change,
+                               abi::ClaimKind kind = abi::ClaimKind::kCapacityGeneration) {
+    TestMap copy = map;
+    EXPECT_EQ(describe_result(copy.run_operation(abi::Operation::kApply, get_permitted_command(change, kind))),
+              "applied");
+    return describe_result(copy.run_operation(abi::Operation::kApply, command));
+  }
+  void apply_permitted_command(const json& body) {
+    ASSERT_EQ(describe_result(map.run_operation(abi::Operation::kApply, get_permitted_command(body))), "applied");
+  }
+
+  const json reweight_body = R"({"type": "daemon.reweight", "id": 4, "weight": 7})"_json;
+};
+
+TEST_F(CapacityPermitTest, SharedPermitBecomesStaleByAnotherFieldOfItsRecordButNotByOtherSharedPermits) {
   const pb::Command reweight = get_permitted_command(R"({"type": "daemon.reweight", "id": 1, "weight": 7})"_json);
-  EXPECT_EQ(apply_after_change(reweight, make_daemon_command("mark_in", 1)), "stale_evidence");
+  EXPECT_EQ(apply_after_move(reweight, make_daemon_command("mark_in", 1)), "stale_evidence");
   for (const json& change : {R"({"type": "daemon.reweight", "id": 1, "weight": 6})"_json,
                              make_daemon_command("mark_down", 1, true), make_daemon_command("mark_out", 2)}) {
-    EXPECT_EQ(apply_after_change(reweight, change), "applied") << change;
+    EXPECT_EQ(apply_after_move(reweight, change), "applied") << change;
   }
-  const pb::Command resize =
-      get_permitted_command(R"({"type": "pool.update", "name": "volumes", "size": 4, "min_size": 2})"_json);
+  const pb::Command resize = get_permitted_command(
+      R"({"type": "pool.update", "name": "volumes", "size": 4, "min_size": 2})"_json, abi::ClaimKind::kMoveIndex);
   const json split = R"({"type": "pool.update", "name": "volumes", "pg_count": 128, "force": true})"_json;
-  EXPECT_EQ(apply_after_change(resize, split), "stale_evidence");
-  EXPECT_EQ(apply_after_change(resize, R"({"type": "pool.update", "name": "volumes", "quota_bytes": 8})"_json),
+  EXPECT_EQ(apply_after_move(resize, split), "stale_evidence");
+  EXPECT_EQ(apply_after_move(resize, R"({"type": "pool.update", "name": "volumes", "quota_bytes": 8})"_json),
             "applied");
+}
+
+TEST_F(CapacityPermitTest, EveryMoveWithoutASharedPermitInvalidatesAllPermits) {
+  for (const auto kind : {abi::ClaimKind::kCapacityGeneration, abi::ClaimKind::kMoveIndex}) {
+    const pb::Command command = get_permitted_command(reweight_body, kind);
+    EXPECT_EQ(apply_after_move(command, make_daemon_command("mark_out", 2), abi::ClaimKind::kMoveIndex),
+              "stale_evidence");
+    for (const json& change : {make_daemon_command("mark_out", 2, true), make_daemon_command("mark_in", 1, true),
+                               R"({"type": "override.remove", "pool": "volumes", "pg": 0, "force": true})"_json,
+                               R"({"type": "capacity_threshold.set", "move_limit_percent": 80})"_json}) {
+      EXPECT_EQ(apply_after_move(command, change), "stale_evidence") << change;
+    }
+  }
+  EXPECT_EQ(apply_after_move(get_permitted_command(reweight_body, abi::ClaimKind::kMoveIndex),
+                             make_daemon_command("mark_out", 2)),
+            "stale_evidence");
+}
+
+TEST_F(CapacityPermitTest, GenerationOutlastsTheForcedMovesThatTheBoundIncludes) {
+  const json relocation = R"({"type": "daemon.update", "id": 1, "host": "host-1", "force": true})"_json;
+  const pb::Command command = get_permitted_command(reweight_body);
+  const pb::Command strict_command = get_permitted_command(reweight_body, abi::ClaimKind::kStrictCapacityGeneration);
+  EXPECT_EQ(apply_after_move(command, relocation), "applied");
+  EXPECT_EQ(apply_after_move(strict_command, relocation), "stale_evidence");
+
+  const pb::Command repeated_mark_in = get_permitted_command(make_daemon_command("mark_in", 1));
+  apply_permitted_command(make_daemon_command("mark_in", 1));
+  EXPECT_EQ(apply_after_move(command, make_daemon_command("mark_out", 1, true)), "applied");
+  EXPECT_EQ(apply_after_move(repeated_mark_in, make_daemon_command("mark_out", 1, true)), "stale_evidence");
+}
+
+TEST_F(CapacityPermitTest, CommandOfABatchThatChangedNothingInTheDryRunIsNotPermitted) {
+  const json same_override = R"({"type": "override.set", "pool": "volumes", "pg": 0, "daemons": [0, 4, 8]})"_json;
+  const pb::Command batch = get_permitted_command(make_batch({reweight_body, same_override}));
+  EXPECT_EQ(apply_after_move(batch, R"({"type": "override.remove", "pool": "volumes", "pg": 0})"_json),
+            "stale_evidence");
+}
+
+TEST_F(CapacityPermitTest, PermitExpiresWithALaterMoveEvenIfTheClockStepsBack) {
+  const pb::Command command = get_permitted_command(reweight_body);
+  map.timestamp_ms += 11'000;
+  apply_permitted_command(make_daemon_command("mark_out", 2));
+  map.timestamp_ms -= 11'000;
+  EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, command)), "stale_evidence");
+}
+
+TEST_F(CapacityPermitTest, BootLeavesTheMarkInToTheGuardIfADaemonMayOverfill) {
+  const auto is_in = [this](DaemonId id) {
+    return map::find_decoded<fb::Daemon>(map.records, map::make_daemon_key(id))->is_in();
+  };
+  const auto add_daemon = [this](DaemonId id) {
+    json creation = make_daemon_creation(id, 0, 0);
+    creation["force"] = true;
+    map.apply_valid_command(creation);
+    map.apply_valid_command(make_daemon_boot(id), kControllerPrincipal);
+  };
+  add_daemon(24);
+  EXPECT_TRUE(is_in(24));
+  map.apply_valid_command({{"type", "usage.store"}, {"name", "may_overfill"}, {"value", "1"}}, kControllerPrincipal);
+  add_daemon(25);
+  EXPECT_FALSE(is_in(25));
+
+  controller::DeferredMarkIns mark_ins;
+  EXPECT_THAT(mark_ins.list_commands(map.records, nullptr, {}), testing::IsEmpty());
+  const auto commands = mark_ins.list_commands(map.records, nullptr, controller::StatusTable::kReportArrivalTime);
+  ASSERT_EQ(commands.size(), 1);
+  pb::Command command = make_command(commands[0].body, kControllerPrincipal);
+  const uint64_t move_index = map::read_capacity_state(map.records).move_index;
+  command.set_evidence("M" + std::to_string(move_index - 1) + "\n");
+  EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, command)), "stale_evidence");
+  command.set_evidence("M" + std::to_string(move_index) + "\n");
+  EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, command)), "applied");
+  EXPECT_TRUE(is_in(25));
+  EXPECT_FALSE(map.records.find_record(map::make_deferred_mark_in_key(25)));
 }
 
 TEST_F(EvidenceTest, SplitInTheSameBatchIsJudged) {

@@ -174,8 +174,8 @@ TEST_F(QueryTest, MalformedRecordAffectsOnlyItselfAndCanBeDeleted) {
 
 TEST_F(QueryTest, MapCheckDetectsTheLossOfAnyIndexedRecordOrIndexEntry) {
   map.records.scan_records("", "", [this](std::string_view key, std::string_view) {
-    // Neither is indexed or derived.
-    if (key.starts_with(map::kTokenPrefix) || key == "s/placement_index") return true;
+    // None of these is indexed or derived.
+    if (key.starts_with(map::kTokenPrefix) || key == "s/placement_index" || key == "s/capacity/state") return true;
     TestMap damaged_map = map;
     damaged_map.records.delete_record(key);
     EXPECT_EQ(describe_result(damaged_map.check_map()), "invalid_map") << key;
