@@ -304,6 +304,7 @@ def test_revoked_credential_returns_only_after_a_confirmation(ctl, command):
 
 def test_revocation_before_the_searched_epochs_needs_a_confirmation(ctl, monkeypatch):
     ctl.run_command("client revoke backup --yes")
+    ctl.run_command("flag list --consistency linearizable")  # Seals the epoch of the revocation.
     ctl.run_command("flag set noin cluster")
     monkeypatch.setattr(epochs, "DEFAULT_LOOKBACK", 1)
     (file := ctl.cluster.directory / "state.json").write_text(json.dumps(STATE))
