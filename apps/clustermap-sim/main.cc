@@ -27,13 +27,15 @@ void add_fleet_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(1, 10));
   app.add_option("--fail-rack-at", options.rack_failure_seconds, "Fail one rack this many seconds into the load")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--failed-racks", options.failed_rack_count, "The racks that --fail-rack-at fails, of 20")
-      ->needs("--fail-rack-at")
-      ->check(CLI::Range(1, 5));
+  app.add_option("--failed-racks", options.failed_rack_count,
+                 "The racks that --fail-rack-at fails or --partition-rack-at cuts off together, of 20")
+      ->check(CLI::Range(1, 7));
   app.add_option("--partition-rack-at", options.rack_partition_seconds,
                  "Cut one rack's data network this many seconds into the load")
       ->check(CLI::NonNegativeNumber)
       ->excludes("--fail-rack-at");
+  app.add_flag("--pg-peers-report", options.do_pg_peers_report,
+               "A failed or isolated daemon is reported by all daemons with which it shares a PG, instead of 3 or 10");
   app.add_option("--stalled", options.stalled_count, "Additional subscribers that read nothing during the load")
       ->check(CLI::Range(0, 1'000'000));
   app.add_option("--drop-cache", options.cacheless_count,
@@ -125,6 +127,9 @@ void validate_options(const Options& options, bool is_joining) {
   }
   if (options.rack_failure_seconds && options.daemon_count < kMinDaemonCount) {
     throw std::invalid_argument(fmt::format("--fail-rack-at needs at least {} --daemons", kMinDaemonCount));
+  }
+  if (options.failed_rack_count > 1 && !options.rack_failure_seconds && !options.rack_partition_seconds) {
+    throw std::invalid_argument("--failed-racks needs --fail-rack-at or --partition-rack-at");
   }
   if (options.rack_partition_seconds && options.daemon_count < 2 * kRackCount) {
     throw std::invalid_argument(fmt::format("--partition-rack-at needs at least {} --daemons", 2 * kRackCount));

@@ -68,6 +68,7 @@ struct Options {
   uint32_t failed_rack_count = 1;
   std::optional<double> site_failure_seconds;
   std::optional<double> rack_partition_seconds;
+  bool do_pg_peers_report = false;
   std::optional<double> mass_reweight_seconds;
   uint64_t seed = 1;
   uint32_t process_count = 0;  // 0 derives it from the subscriber count and the core count.

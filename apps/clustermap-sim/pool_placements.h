@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "map/keys.h"
 #include "map/placement.h"
 
@@ -15,6 +17,23 @@ class PoolPlacements {
   }
   map::Placement locate_pg(PoolId pool_id, uint32_t pg) const {
     return *map::locate_pg(records_, topology_, get_pool(pool_id), pg);
+  }
+  // Returns each pair of daemons that share a PG, in both orders.
+  std::set<std::pair<DaemonId, DaemonId>> list_peer_pairs() const {
+    std::set<std::pair<DaemonId, DaemonId>> pairs;
+    records_.scan_records(map::kPoolPrefix, "", [&](std::string_view, std::string_view value) {
+      const fb::Pool& pool = *map::decode_record<fb::Pool>(value);
+      for (uint32_t pg = 0; pg < pool.pg_count(); ++pg) {
+        const map::Placement placement = locate_pg(pool.id(), pg);
+        for (const std::optional<DaemonId> id : placement.daemons) {
+          for (const std::optional<DaemonId> peer_id : placement.daemons) {
+            if (id && peer_id && id != peer_id) pairs.emplace(*id, *peer_id);
+          }
+        }
+      }
+      return true;
+    });
+    return pairs;
   }
 
  private:

@@ -10,6 +10,7 @@
 #include "base/generation.h"
 #include "clustermap-sim/background_load.h"
 #include "clustermap-sim/peering_wave.h"
+#include "clustermap-sim/pool_placements.h"
 #include "clustermap-sim/process_pool.h"
 #include "clustermap-sim/site_failure.h"
 #include "clustermap-sim/status_reports.h"
@@ -467,8 +468,22 @@ class Simulation {
                          report_seconds);
   }
 
-  // The reporters of a daemon are in distinct other racks.
+  // Each running daemon reports each target with which it shares a PG.
+  std::vector<FailureReport> list_pg_peer_reports(const std::vector<DaemonId>& target_ids) const {
+    const RecordSet records = observer_->get_state().records;
+    const std::set<DaemonId> targets(target_ids.begin(), target_ids.end());
+    const std::set<DaemonId> reporters(running_ids_.begin(), running_ids_.end());
+    std::vector<FailureReport> reports;
+    for (const auto& [target_id, peer_id] : PoolPlacements(records).list_peer_pairs()) {
+      if (targets.contains(target_id) && reporters.contains(peer_id)) reports.push_back({peer_id, target_id});
+    }
+    if (reports.empty()) throw std::runtime_error("--pg-peers-report: no running daemon shares a PG with a failed one");
+    return reports;
+  }
+
+  // Without --pg-peers-report, the reporters of a daemon are in distinct other racks.
   std::vector<FailureReport> choose_reporters(const std::vector<DaemonId>& target_ids, size_t reports_per_daemon) {
+    if (options_.do_pg_peers_report) return list_pg_peer_reports(target_ids);
     std::vector<FailureReport> reports;
     for (const DaemonId target_id : target_ids) {
       for (std::set<uint32_t> racks; racks.size() < reports_per_daemon;) {

@@ -98,8 +98,16 @@ void DaemonNotices::repeat_notices(const RecordReader& records, TimePoint now, b
     return entry.second.withdrawal_count == kWithdrawalSendCount ||
            entry.second.target_up_from_epoch != get_current_boot(records, entry.first);
   });
+  const bool is_down = !is_up(records);
+  std::set<std::string_view> reported_hosts;
   for (auto& [target_id, report] : reports_) {
-    if (report.withdrawal_count > 0) ++report.withdrawal_count;
+    if (report.withdrawal_count > 0) {
+      ++report.withdrawal_count;
+    } else if (is_down) {
+      if (reported_hosts.size() == kMaxReportedHostsWhileDown) continue;
+      if (const fb::Daemon* target = find_daemon(records, target_id))
+        reported_hosts.insert(map::to_view(target->host()));
+    }
     send_report(records, target_id, report, now);
   }
 }

@@ -47,6 +47,8 @@ class DaemonNotices {
   static constexpr int kRepeatsPerBeacon = 10;
   // A withdrawal has no effect on the map that could end its repetition.
   static constexpr int kWithdrawalSendCount = 3;
+  // The reports of a down daemon only show that it is isolated, so it repeats those against at most so many hosts.
+  static constexpr size_t kMaxReportedHostsWhileDown = 8;
   // So many up daemons of each witness send a beacon with every repetition, so the controller always knows whether some
   // side has a majority.
   static constexpr size_t kFrequentBeaconDaemonCount = 4;

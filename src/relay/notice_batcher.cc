@@ -16,6 +16,7 @@ NoticeBatcher::NoticeBatcher(net::EventLoop& loop, ReplicaClient& replica) : rep
 }
 
 void NoticeBatcher::add_entry(pb::DaemonNoticeBatch::Entry entry) {
+  if (!report_filter_.try_admit_entry(replica_.get_state().records, entry, os::BootClock::now())) return;
   const bool is_bulk = entry.notice().has_status_report() || !entry.notice().peering().acting_requests().empty();
   pb::DaemonNoticeBatch& batch = is_bulk ? bulk_batch_ : urgent_batch_;
   *batch.add_entries() = std::move(entry);

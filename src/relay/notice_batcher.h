@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/relay_control.pb.h"
+#include "relay/report_filter.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::relay {
@@ -11,6 +12,7 @@ class NoticeBatcher {
  public:
   NoticeBatcher(net::EventLoop& loop, ReplicaClient& replica);
 
+  // Drops a redundant failure report.
   void add_entry(pb::DaemonNoticeBatch::Entry entry);
   // Passes on at most one report per second, for the controller's warnings.
   void add_daemon_delays(const pb::DaemonDelays& delays);
@@ -20,6 +22,7 @@ class NoticeBatcher {
   void flush_batch(pb::DaemonNoticeBatch& batch);
 
   ReplicaClient& replica_;
+  ReportFilter report_filter_;
   net::Timer timer_;
   pb::DaemonNoticeBatch urgent_batch_;
   pb::DaemonNoticeBatch bulk_batch_;

@@ -1,1 +1,1 @@
-add_clustermap_test(liveness clustermap_controller clustermap_feed)
+add_clustermap_test(liveness clustermap_controller clustermap_relay)

@@ -249,6 +249,27 @@ TEST(PartitionScenario, ShortIsolationOfASiteMarksNoOtherDown) {
   }
 }
 
+// Each of 3 sites has 60 daemons, so the partition separates 7,200 pairs of peers.
+TEST(PartitionScenario, NoticesOfAPartitionedSiteGrowWithTheDaemonsAndNotWithTheirPeers) {
+  constexpr size_t kMaxNoticesPerDaemonSecond = 20;
+  SimulatedFleet fleet({.site_count = 3, .racks_per_site = 3, .hosts_per_rack = 10, .daemons_per_host = 2}, 1);
+  add_all_peers(fleet);
+  fleet.run_for(2s);
+  const Selector is_isolated = [](const Daemon& daemon) { return daemon.site == 0; };
+  isolate_daemons(fleet, is_isolated);
+  for (int second = 0; second < 10; ++second) {
+    fleet.delivered_notice_count = 0;
+    fleet.run_for(1s);
+    EXPECT_LE(fleet.delivered_notice_count, kMaxNoticesPerDaemonSecond * fleet.daemons.size()) << "second " << second;
+  }
+  expect_only_down(fleet, is_isolated);
+  // The down daemons still cannot reach 120 peers each.
+  fleet.sent_notice_count = 0;
+  fleet.run_for(20s);
+  EXPECT_LE(fleet.sent_notice_count, 20 * kMaxNoticesPerDaemonSecond * fleet.daemons.size() / 2);
+  expect_only_down(fleet, is_isolated);
+}
+
 TEST(PartitionScenario, FailureOfTheServiceNetworkMarksNobodyDown) {
   SimulatedFleet fleet({.racks_per_site = 5, .hosts_per_rack = 2}, 1);
   add_all_peers(fleet);

@@ -120,6 +120,7 @@ bool SimulatedFleet::has_witness_majority(const std::function<bool(const Daemon&
 
 void SimulatedFleet::send_notice(DaemonId id, const pb::DaemonNotice& notice) {
   const Daemon& daemon = daemons[id];
+  ++sent_notice_count;
   if (!daemon.reaches_service || (daemon.loses_all_reports && notice.has_failure_report()) ||
       std::bernoulli_distribution(notice_loss_ratio)(random_engine)) {
     return;
@@ -177,6 +178,8 @@ void SimulatedFleet::finish_heartbeat(DaemonId id, DaemonId peer_id, feed::TimeP
 void SimulatedFleet::run_controller() {
   for (; !notices_.empty() && notices_.begin()->first <= now; notices_.erase(notices_.begin())) {
     const Notice& notice = notices_.begin()->second;
+    if (!report_filter.try_admit_entry(records, notice.entry, get_clock_time())) continue;
+    ++delivered_notice_count;
     tracker_.add_notice(notice.entry, now, now - notice.send_time);
   }
   if (now % 1s == 0s) {

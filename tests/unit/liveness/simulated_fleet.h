@@ -8,6 +8,7 @@
 #include "controller/liveness_tracker.h"
 #include "feed/daemon_notices.h"
 #include "records/record_set.h"
+#include "relay/report_filter.h"
 
 namespace clustermap::test {
 
@@ -22,9 +23,9 @@ struct FleetShape {
   bool has_witnesses = true;      // Otherwise the controller selects them in the first seconds of the run.
 };
 
-// Runs the library's DaemonNotices and HeartbeatLog for each daemon, and the controller's LivenessTracker and
-// BatchSchedule, in simulated time. It models the storage system's heartbeats, both networks, and the module without
-// its guards. No daemon sends status reports.
+// Runs the library's DaemonNotices and HeartbeatLog for each daemon, one relay's ReportFilter, and the controller's
+// LivenessTracker and BatchSchedule, in simulated time. It models the storage system's heartbeats, both networks, and
+// the module without its guards. No daemon sends status reports.
 class SimulatedFleet {
  public:
   static constexpr ServiceTime kStep{100};
@@ -65,9 +66,12 @@ class SimulatedFleet {
   std::function<bool(const Daemon&, const Daemon&)> is_link_up = [](auto&, auto&) { return true; };
   ServiceTime heartbeat_interval{500};  // Also the timeout of a heartbeat.
   double notice_loss_ratio = 0;
+  relay::ReportFilter report_filter{/*unfiltered_count=*/0};  // It then treats this fleet like a large one.
   RecordSet records;
   ServiceTime now{};
   int failure_epoch_count = 0;
+  size_t sent_notice_count = 0;
+  size_t delivered_notice_count = 0;  // To the controller.
 
  private:
   struct Process;
