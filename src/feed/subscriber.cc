@@ -392,6 +392,7 @@ void Subscriber::update_deadline(TimePoint now) {
     if (link->is_admitted()) add_if_future(is_feeding ? link->get_suspect_time(true) : get_standby_suspect_time(now));
   }
   add_if_future(get_outage_time());
+  add_if_future(get_standby_trial_end_time(now));
   if (is_connected()) time = std::min(time, rebalance_ ? rebalance_->end_time : schedule_.get_rebalance_time());
   if (is_standby_obsolete(now) || can_complete_rebalance(now)) time = now;
   if (schedule_.get_goal() == Goal::kNone && !attempts_.empty()) time = now;

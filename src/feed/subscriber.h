@@ -135,6 +135,9 @@ class Subscriber {
   Goal find_goal(TimePoint now) const;
   bool is_feed_suspect(TimePoint now) const { return is_connected() && now >= feeding_->get_suspect_time(true); }
   TimePoint get_standby_suspect_time(TimePoint now) const;
+  // While the feed is suspect, the time from which the standby has been unconfirmed for so long that relays with an
+  // overdue epoch are tried beside it. Otherwise TimePoint::max().
+  TimePoint get_standby_trial_end_time(TimePoint now) const;
   // The time from which neither link is likely to supply a new epoch, or TimePoint::max().
   TimePoint get_outage_time() const;
   bool is_on_fallback() const;

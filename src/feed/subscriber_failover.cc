@@ -20,6 +20,7 @@ constexpr Duration kConnectTimeout = 3s;
 constexpr Backoff kHandshakeTimeout{3s, 12s};
 // A relay sends a frame at least every 2 s.
 constexpr Duration kSilenceTimeout = 15s;
+constexpr Backoff kStandbyTrialDuration{400ms, kMaxFreshAge};
 constexpr Duration kRebalanceTimeout = 6s;
 // After this many rejections, a standby that shares the feeding relay's member is better than none.
 constexpr int kMaxSameMemberRejections = 4;
@@ -74,6 +75,7 @@ Status Subscriber::handle_greeting(SubscriberLink& link, const pb::RelayEvent::G
       return Error{ErrorCode::kConnectionFailed, "the relay is fed by the same member"};
     }
     same_member_rejection_count_ = 0;
+    if (now >= get_standby_trial_end_time(now)) schedule_.record_failure(standby_->get_endpoint(), false, now);
     close_link(standby_);
     failover_detector_.discard_evidence();
   }
@@ -160,7 +162,10 @@ void Subscriber::start_attempt(TimePoint now) {
   if (feeding_) {
     // Every subscriber searches during a slow election, whose end must not cost each of them a handshake.
     const bool may_await_election = feeding_->is_relay_stale() || (standby_ && standby_->is_relay_stale());
-    probe = {get_held().epoch, schedule_.get_goal() == Goal::kSearch && may_await_election};
+    // A standby that has not failed yet may be waiting for an election too.
+    const bool has_viable_standby =
+        now >= get_standby_trial_end_time(now) && (!standby_->is_admitted() || now < get_standby_suspect_time(now));
+    probe = {get_held().epoch, (schedule_.get_goal() == Goal::kSearch && may_await_election) || has_viable_standby};
   }
   effects_.emplace_back(effect::OpenLink{attempts_.back()->get_id(), *endpoint, probe});
 }
@@ -243,6 +248,7 @@ void Subscriber::close_attempts() {
 
 AttemptSchedule::Goal Subscriber::find_goal(TimePoint now) const {
   if (!feeding_) return Goal::kFeed;
+  if (now >= get_standby_trial_end_time(now)) return Goal::kFailover;
   if (!feeding_->is_admitted() || (standby_ && !standby_->is_admitted())) return Goal::kNone;
   const bool needs_standby = !standby_ || now >= get_standby_suspect_time(now);
   const bool has_outage = now >= get_outage_time();
@@ -260,6 +266,14 @@ AttemptSchedule::Goal Subscriber::find_goal(TimePoint now) const {
 TimePoint Subscriber::get_standby_suspect_time(TimePoint now) const {
   const TimePoint time = standby_->get_suspect_time(false);
   return timing_.keeps_standby && is_feed_suspect(now) ? time - kMaxFreshAge + timing_.suspect_age : time;
+}
+
+// The standby's member may have failed together with the feeding one, and a daemon's peers report a lag of 3 s. Each
+// failed attempt doubles the trial, so that relays that are merely slow do not replace each other for ever.
+TimePoint Subscriber::get_standby_trial_end_time(TimePoint now) const {
+  if (!standby_ || !hello_.has_daemon_id() || !is_feed_suspect(now)) return TimePoint::max();
+  return std::max(standby_->get_hello_time() + kStandbyTrialDuration.get_delay(schedule_.get_failure_count()),
+                  standby_->get_relay_confirmation_time() + timing_.suspect_age);
 }
 
 TimePoint Subscriber::get_outage_time() const {
@@ -288,7 +302,7 @@ bool Subscriber::can_complete_rebalance(TimePoint now) const {
 TimePoint Subscriber::get_timeout_time(const SubscriberLink& link) const {
   if (link.is_admitted()) return link.get_last_input_time() + kSilenceTimeout;
   if (link.get_phase() == Phase::kConnecting) return link.get_last_input_time() + kConnectTimeout;
-  // No other relay is tried meanwhile, and a later admission would carry a confirmation that has expired.
+  // A later admission would carry a confirmation that has expired.
   if (&link == standby_.get()) return link.get_request_time() + kMaxFreshAge;
   return link.get_last_input_time() + kHandshakeTimeout.get_delay(schedule_.get_failure_count());
 }

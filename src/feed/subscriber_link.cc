@@ -58,6 +58,7 @@ void SubscriberLink::start_hello(pb::SubscriberHello& hello, const pb::RelayEven
                                  const EpochState& held, TimePoint now) {
   phase_ = Phase::kAwaitingAdmission;
   member_id_ = greeting.member_id();
+  hello_time_ = now;
   is_request_urgent_ = false;
   request_epoch_ = received_epoch_ = held.epoch;
   hello.set_protocol_version(kSubscriberProtocolVersion);

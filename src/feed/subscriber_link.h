@@ -21,6 +21,7 @@ class SubscriberLink {
   MemberId get_member_id() const { return member_id_; }
   // Of the latest request for a confirmation. The hello is the first.
   TimePoint get_request_time() const { return request_time_; }
+  TimePoint get_hello_time() const { return hello_time_; }
   TimePoint get_last_input_time() const { return last_input_time_; }
   bool is_relay_stale() const { return is_relay_stale_; }
   bool is_mirror() const { return is_mirror_; }
@@ -120,6 +121,7 @@ class SubscriberLink {
   TimePoint chunk_time_ = kNeverConfirmed;                  // Of the latest chunk of a snapshot.
   TimePoint stale_time_;                                    // Since when `is_relay_stale_` is set.
   Duration peak_answer_delay_{};                            // It decays with each answer.
+  TimePoint hello_time_;
   TimePoint request_time_;
   // The held epochs at the latest request and at the one before it.
   EpochNumber request_epoch_ = 0;

@@ -26,7 +26,10 @@ class SubscriberTest : public testing::Test {
 
   void take_effects() {
     for (const SubscriberEffect& effect : subscriber->take_effects()) {
-      if (const auto* value = std::get_if<effect::OpenLink>(&effect)) newest_link_id = value->link_id;
+      if (const auto* value = std::get_if<effect::OpenLink>(&effect)) {
+        newest_link_id = value->link_id;
+        newest_probe = value->probe;
+      }
       if (const auto* value = std::get_if<effect::SendHello>(&effect)) sent_hello = value->hello;
       if (const auto* value = std::get_if<effect::SendRequest>(&effect)) sent_request = value->request;
       if (const auto* value = std::get_if<effect::ReportDisconnect>(&effect)) error = value->error;
@@ -79,6 +82,7 @@ class SubscriberTest : public testing::Test {
   VerifiedEpochPtr cached_epoch;
   LinkId link_id = 0;  // The link on which events are received.
   LinkId newest_link_id = 0;
+  std::optional<RelayProbe> newest_probe;
   pb::SubscriberHello sent_hello;
   pb::SubscriberRequest sent_request;
   SubscriberStatus status;
@@ -131,6 +135,44 @@ TEST_F(SubscriberTest, TriesTheNextRelayIfTheAdmissionOfAStandbyTakesSeconds) {
   }
   EXPECT_GT(newest_link_id, link_id);
 }
+
+// The parameter is whether the standby's relay admits the daemon, without confirming anything.
+class FailedStandbyTest : public SubscriberTest, public testing::WithParamInterface<bool> {
+ protected:
+  void greet_newest_link() {
+    subscriber->handle_connect(link_id = newest_link_id, now);
+    receive_greeting(2);
+  }
+
+  Duration measure_time_until_next_link() {
+    const TimePoint start_time = now;
+    while (newest_link_id == link_id) advance_time(10ms);
+    return now - start_time;
+  }
+};
+
+TEST_P(FailedStandbyTest, DaemonTriesAThirdRelayBeforeItsPeersReportItsLag) {
+  pb::SubscriberHello hello;
+  hello.set_daemon_id(0);
+  hello.set_sections(kPublishedSections);
+  subscriber.emplace(context, hello, cached_epoch, now);
+  advance_time(0s);
+  greet_newest_link();
+  receive_heartbeat(2);
+  confirm_epoch(cached_epoch->state.hash);
+  const Duration first_delay = measure_time_until_next_link();
+  EXPECT_EQ(newest_probe.value_or(RelayProbe{.needs_overdue_epoch = true}).needs_overdue_epoch, false);
+  greet_newest_link();
+  if (GetParam()) receive_heartbeat(2);
+  const Duration second_delay = measure_time_until_next_link();
+  EXPECT_LT(first_delay + second_delay, 2s);
+  // During an election no relay has such an epoch, so the attempt costs no handshake.
+  EXPECT_TRUE(newest_probe.value_or(RelayProbe()).needs_overdue_epoch);
+  greet_newest_link();
+  EXPECT_GT(measure_time_until_next_link(), second_delay + 200ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Admission, FailedStandbyTest, testing::Bool());
 
 // The subscriber has adopted generation 20 with a snapshot.
 class GenerationOrderTest : public SubscriberTest {
