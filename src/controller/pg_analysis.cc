@@ -96,7 +96,8 @@ void PgAnalyzer::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     if (record != nullptr && key == map::make_pool_key(record->id())) {
       Pool& pool = pools_[record->id()] = std::move(previous_pools[record->id()]);
       pool.record = record;
-      pool.is_unused = !map::may_use_classes(*record, used_classes);
+      const bool is_unused = !map::may_use_classes(*record, used_classes);
+      if (std::exchange(pool.is_unused, is_unused) != is_unused) pool.min_size = 0;  // Every PG is summarized again.
     }
     return true;
   });
@@ -140,8 +141,13 @@ PgAnalyzer::PgSummary PgAnalyzer::summarize_pg(const fb::Pool& pool, const map::
   const bool has_moved = previous.mapping_hash != 0 && previous.mapping_hash != pg.mapping_hash;
   pg.min_interval_epoch = has_moved ? EpochNumber(examined_epoch_ + 1) : previous.min_interval_epoch;
   const map::DaemonList& acting = placement.get_acting();
-  pg.is_below_min_size = acting.size() - std::ranges::count(acting, std::optional<DaemonId>()) < pool.min_size() &&
-                         std::ranges::any_of(placement.daemons, [this](auto id) { return has_failed(id); });
+  const auto lacks_min_size = [&](const map::DaemonList& ids) {
+    return ids.size() - std::ranges::count(ids, std::optional<DaemonId>()) < pool.min_size();
+  };
+  // A failed daemon leaves the placement when it is marked out, perhaps without a successor.
+  pg.is_below_min_size =
+      lacks_min_size(acting) && (std::ranges::any_of(placement.daemons, [this](auto id) { return has_failed(id); }) ||
+                                 (lacks_min_size(placement.daemons) && !pools_.at(pool.id()).is_unused));
   const PgReport* report = find_report(pool.id(), placement);
   if (report == nullptr) return pg;
   pg.byte_count = report->byte_count;

@@ -152,6 +152,22 @@ def test_only_copy_of_a_blocked_pg_is_not_erased_without_force(storage):
     storage.report_until(lambda: "pgs_below_min_size" in get_warning_codes(storage.member), "the warning")
 
 
+def test_pgs_stay_below_min_size_when_their_failed_daemons_are_marked_out(storage):
+    storage.create_pool(8)
+    for daemon_id in (1, 2):
+        storage.drivers.pop(daemon_id).call_method("shut_down_daemon")
+    storage.report_until_counts(below_min_size=8)
+    for daemon_id in (1, 2):
+        storage.cluster.apply_command({"type": "daemon.mark_out", "id": daemon_id, "force": True})
+
+    def list_placements():
+        items = storage.member.get("/v1/pgs?state=below_min_size").json.get("items", [])
+        return [set(item["daemons"]) - {None} for item in items]
+
+    storage.report_until(lambda: list_placements() == [{0}] * 8, "the PGs without the daemons that are out")
+    storage.report_until(lambda: "pgs_below_min_size" in get_warning_codes(storage.member), "the warning")
+
+
 def test_member_that_lags_behind_the_first_report_does_not_skip_the_guard(storage, public_key):
     storage.create_pool(8)
     storage.exceptions[3] = (DEGRADED, [2])
