@@ -17,6 +17,9 @@ using map::to_view;
 using NameSet = absl::flat_hash_set<std::string_view>;
 
 constexpr size_t kImmediateRackCount = 3;
+// Reports without a proof from kImmediateRackCount racks count after this time, if no other rack reports their senders.
+// A daemon may have peers in too few racks for a majority.
+constexpr ServiceTime kUndisputedDelay{8000};
 constexpr ServiceTime kUnconfirmedWarningDelay{10'000};
 // For this long after a daemon is reported, its whole rack is asked for beacons. If the rack has failed, all its
 // daemons then become silent together, and go down in one epoch.
@@ -205,28 +208,29 @@ class FailureReports::Evaluation {
     const Census& census = reports_.census_;
     const bool counts_racks = census.rack_daemon_ids.size() >= kImmediateRackCount;
     const size_t domain_count = counts_racks ? census.rack_daemon_ids.size() : census.host_count;
-    const auto list_domains = [&](ServiceTime min_age) {
-      NameSet domains;
-      for (const auto& [reporter, report] : target.accusations) {
-        if (is_vote(*reporter, *report, target) && reporter->host != target.host &&
-            now_ >= report->first_time + min_age)
-          domains.insert(counts_racks ? reporter->rack : reporter->host);
-      }
-      return domains;
-    };
-    const NameSet domains = list_domains({});
-    if (2 * domains.size() < domain_count) return false;
-    const size_t other_rack_count = counts_racks ? domains.size() - domains.count(target.rack) : 0;
-    if (2 * domains.size() > domain_count && other_rack_count >= kImmediateRackCount) return true;
-    if (2 * list_domains(kOppositionDelay).size() > domain_count) return true;
+    NameSet domains;
+    NameSet undisputed_racks;
+    for (const auto& [reporter, report] : target.accusations) {
+      if (!is_vote(*reporter, *report, target)) continue;
+      domains.insert(counts_racks ? reporter->rack : reporter->host);
+      if (now_ >= report->first_time + kUndisputedDelay && reporter->rack != target.rack &&
+          is_reported_only_by_rack(*reporter, target.rack))
+        undisputed_racks.insert(reporter->rack);
+    }
+    if (2 * domains.size() > domain_count || undisputed_racks.size() >= kImmediateRackCount) return true;
     // Of two halves, only one has the first rack or host.
-    const NameSet half = list_domains(kReciprocalDelay);
-    return 2 * half.size() == domain_count && half.contains(counts_racks ? census.first_rack : census.first_host);
+    return 2 * domains.size() == domain_count && domains.contains(counts_racks ? census.first_rack : census.first_host);
+  }
+
+  static bool is_reported_only_by_rack(const Daemon& daemon, std::string_view rack) {
+    return std::ranges::all_of(daemon.accusations, [&](const Accusation& item) { return item.reporter->rack == rack; });
   }
 
   // Whether a report counts toward a majority of the racks. A daemon that probes the witnesses soon sends a proof or
   // loses its majority, so its report is a vote only if it has done neither, as when the target answers heartbeats.
   bool is_vote(const Daemon& reporter, const Report& report, const Daemon& target) const {
+    // If the reporter is the one that is cut off, the reports against it have arrived by then.
+    if (reporter.host == target.host || now_ < report.first_time + kReciprocalDelay) return false;
     if (report.has_witness_status && (report.proof_mask != 0 || sides_.lacks_majority(reporter.id) ||
                                       report.last_time < report.first_time + kReciprocalDelay)) {
       return false;
@@ -382,7 +386,10 @@ class FailureReports::Evaluation {
     absl::flat_hash_map<DaemonId, std::string_view> first_reported_hosts;
     for (const Daemon* target : targets_) {
       if (target->has_failed) continue;
+      const bool lacks_majority = target->durations.without_majority >= PartitionSides::kSettledDuration;
       for (const auto& [reporter, report] : target->void_accusations) {
+        // It is the target that is isolated. The reporter's boot lets its side form, which then cuts the target off.
+        if (lacks_majority && report->has_witness_status && !sides_.lacks_majority(reporter->id)) continue;
         const bool has_proof = report->proof_mask != 0 || (reporter->is_settled_minority() && !reporter->is_outranked);
         const std::string_view first_host = first_reported_hosts.try_emplace(reporter->id, target->host).first->second;
         if (has_proof || first_host != target->host || required_host_count_ == 1)
@@ -539,6 +546,7 @@ void FailureReports::count_daemons(std::span<const fb::Daemon* const> up_daemons
     census_.rack_daemon_ids[daemon->rack()->str()].push_back(daemon->id());
     hosts.insert(to_view(daemon->host()));
   }
+  census_.daemon_count = up_daemons.size();
   census_.host_count = hosts.size();
   if (up_daemons.empty()) return;
   census_.first_rack = to_view(up_daemons.front()->rack());

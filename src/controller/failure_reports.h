@@ -17,15 +17,16 @@ namespace clustermap::controller {
 // reads only daemon records and the witness set, so its work does not depend on the number of PGs.
 //
 // Invariant: a report counts only if the partition of its reporter cannot explain it. That is so if it has a proof (see
-// feed::HeartbeatLog), if a majority of the racks makes it, or if its target is silent to the service too. Therefore,
-// while only one side of a partition reaches a majority of the witnesses, no daemon of that side that answers beacon
-// requests fails, however late or incomplete that side's own reports are. The exception is a majority of the racks
-// whose daemons send no proofs. Where several sides make reports that count, select_losers() fails only one.
+// feed::HeartbeatLog), if enough racks whose own daemons are less suspect make it, or if its target is silent to the
+// service too. Therefore, while only one side of a partition reaches a majority of the witnesses, no daemon of that
+// side that answers beacon requests fails, however late or incomplete that side's own reports are. The exception is
+// reporters that probe no witnesses, while the reports against them are missing. Where several sides make reports that
+// count, select_losers() fails only one.
 class FailureReports {
  public:
   // Unless three other racks agree, reports wait this long for opposing ones.
   static constexpr ServiceTime kOppositionDelay{2000};
-  // The wait of reports from exactly half of the racks, and of reports that only the target's own report supports. It
+  // The wait of reports without a proof, and of reports that only the target's own report supports. It
   // exceeds the time until a real failure, which the target may be reporting, is committed.
   static constexpr ServiceTime kReciprocalDelay{4000};
   static constexpr size_t kMaxReportsPerTarget = 256;
@@ -67,6 +68,7 @@ class FailureReports {
   bool is_reported(DaemonId id) const { return verdict_.reported_ids.contains(id); }
   // The daemon is marked down, and still cannot reach the daemons that are up.
   bool is_isolated(DaemonId id) const { return verdict_.isolated_ids.contains(id); }
+  bool are_more_isolated_than_up() const { return verdict_.isolated_ids.size() > census_.daemon_count; }
   // Whether `notice` of daemon `id` may show it as cut off, but is_isolated() cannot tell yet.
   bool is_mask_unjudged(DaemonId id, const pb::DaemonNotice& notice) const;
   // Some up daemon is reported or lacks a majority of the witnesses.
@@ -107,6 +109,7 @@ class FailureReports {
   // Of the up daemons.
   struct Census {
     std::map<std::string, std::vector<DaemonId>, std::less<>> rack_daemon_ids;
+    size_t daemon_count = 0;
     size_t host_count = 0;
     std::string first_rack;  // These two have the daemon with the lowest id.
     std::string first_host;

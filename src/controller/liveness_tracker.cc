@@ -23,7 +23,8 @@ using nlohmann::json;
 
 // In beacon timeouts: a daemon that is silent for this long goes down whatever the guards say.
 constexpr int kMaxGuardTimeouts = 4;
-// In beacon timeouts: the longest wait of an isolated daemon's boot.
+// In beacon timeouts: the longest wait of the boots of isolated daemons that outnumber the up ones, and so may be the
+// side that should serve. Other isolated daemons wait for the repair, because a boot would undo their mark-out.
 constexpr int kMaxBootHoldTimeouts = 2;
 // The client library relies on this limit to know when an earlier boot notice can no longer take effect.
 constexpr std::chrono::seconds kBootNoticeLifetime{10};
@@ -342,7 +343,8 @@ bool LivenessTracker::may_be_isolated(const fb::Daemon& daemon, const BootReques
   const ServiceTime down_duration = now - timers.state_start;
   // A daemon need not send heartbeats after a shutdown.
   if (daemon.down_reason() == fb::DownReason::Shutdown) return false;
-  if (reports_.is_isolated(daemon.id())) return down_duration < kMaxBootHoldTimeouts * settings_.beacon_timeout;
+  if (reports_.is_isolated(daemon.id()))
+    return !reports_.are_more_isolated_than_up() || down_duration < kMaxBootHoldTimeouts * settings_.beacon_timeout;
   if (!timers.was_reported && daemon.down_reason() != fb::DownReason::Reports) return false;
   if (now < request.first_time + kReportArrivalDelay || reports_.is_mask_unjudged(daemon.id(), request.entry.notice()))
     return true;

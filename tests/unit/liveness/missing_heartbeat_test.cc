@@ -132,12 +132,12 @@ TEST(MissingHeartbeats, OnlyTheHalfThatHangsJustAsTheWitnessesAreSelectedGoesDow
   }
 }
 
-// Returns whether a daemon without peers is down 30 s after it hangs at `hang_time`.
-bool is_down_after_hang(ServiceTime hang_time) {
+// Returns whether a daemon without peers is down `duration` after it hangs at `hang_time`.
+bool is_down_after_hang(ServiceTime hang_time, ServiceTime duration = 30s) {
   SimulatedFleet fleet({.racks_per_site = 5, .hosts_per_rack = 2}, /*seed=*/0);
   fleet.run_for(hang_time);
   fleet.daemons.back().is_hung = true;
-  fleet.run_for(30s);
+  fleet.run_for(duration);
   return !fleet.daemons.back().record.up;
 }
 
@@ -145,6 +145,11 @@ bool is_down_after_hang(ServiceTime hang_time) {
 TEST(MissingHeartbeats, DaemonThatHangsBeforeItsFirstHeartbeatGoesDown) {
   ASSERT_TRUE(is_down_after_hang(2s));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_down_after_hang(0s)), "is_down_after_hang");
+}
+
+// Known issue K42: its library keeps sending beacons, so no beacon timeout ends it either (A14).
+TEST(MissingHeartbeats, DaemonThatHangsBeforeItsFirstHeartbeatGoesDownWithinFourBeaconTimeouts) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_down_after_hang(0s, 21min)), "is_down_after_hang");
 }
 
 // Cuts five racks from each other, so that one stays up, and then connects the other four. Returns whether those are up
@@ -162,14 +167,15 @@ bool is_majority_up_after_repair(bool isolates_minority) {
     return !isolates_minority || (left.rack == up_rack) == (right.rack == up_rack);
   };
   fleet.run_for(30s);
+  for (const Daemon& daemon : fleet.daemons)
+    EXPECT_EQ(daemon.down_count, daemon.rack != up_rack || isolates_minority ? 1 : 0) << "daemon " << daemon.record.id;
   return std::ranges::all_of(fleet.daemons,
                              [&](const Daemon& daemon) { return daemon.rack == up_rack || is_up(daemon); });
 }
 
-// Known issue K64: down daemons form no side, and their reports against the up ones hold their boots.
 TEST(MissingHeartbeats, DownMajorityBootsWhileOnlyAnIsolatedMinorityIsUp) {
   ASSERT_TRUE(is_majority_up_after_repair(/*isolates_minority=*/false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_majority_up_after_repair(/*isolates_minority=*/true)), "is_majority_up");
+  EXPECT_TRUE(is_majority_up_after_repair(/*isolates_minority=*/true));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Particular faults of the data network and of daemons.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/liveness/simulated_fleet.h"
 
@@ -302,6 +303,80 @@ TEST_F(WithoutProofs, IsolatedRacksThatNobodyReportsMarkNobodyDown) {
   fleet.run_for(25min);
   expect_only_down(fleet, select_none);
   EXPECT_TRUE(fleet.has_warning("mark_down_blocked"));
+}
+
+// A boot would restart the interval until its mark-out, or undo that.
+TEST_F(WithoutProofs, IsolatedHostStaysDownForAsLongAsItIsIsolated) {
+  const Selector is_isolated = [](const Daemon& daemon) { return daemon.host == 4; };
+  for (const bool probes_witnesses : {false, true}) {
+    for (Daemon& daemon : fleet.daemons) {
+      daemon.probes_witnesses = probes_witnesses;
+      daemon.down_count = 0;
+    }
+    fleet.run_for(2s);
+    isolate_daemons(fleet, is_isolated);
+    fleet.run_for(11min);
+    expect_only_down(fleet, is_isolated);
+    repair_network(fleet);
+    fleet.run_for(15s);
+    EXPECT_TRUE(fleet.daemons[4].record.up);
+  }
+}
+
+// Stops all probes of witnesses. The first host of each of the first `rack_count` racks is then selected.
+Selector prepare_isolated_hosts(SimulatedFleet& fleet, uint32_t rack_count) {
+  add_all_peers(fleet);
+  fleet.report_filter = relay::ReportFilter();
+  for (Daemon& daemon : fleet.daemons) daemon.probes_witnesses = false;
+  fleet.run_for(2s);
+  return [rack_count](const Daemon& daemon) { return daemon.rack < rack_count && daemon.host % 3 == 0; };
+}
+
+TEST(WithoutProbes, IsolatedHostsInMostRacksMarkNoOtherDownAlthoughTheirReportsArriveFirst) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedFleet fleet({.racks_per_site = 5, .hosts_per_rack = 3}, seed);
+    const Selector is_isolated = prepare_isolated_hosts(fleet, 3 + seed % 3);
+    for (Daemon& daemon : fleet.daemons) daemon.notice_delay = is_isolated(daemon) ? 0s : seed / 6 % 5 * 700ms;
+    const bool are_isolated_together = seed / 3 % 2 == 0;
+    fleet.is_link_up = [=](const Daemon& left, const Daemon& right) {
+      return is_isolated(left) == is_isolated(right) && (!is_isolated(left) || are_isolated_together);
+    };
+    fleet.run_for(25s);
+    expect_only_down(fleet, is_isolated);
+  }
+}
+
+// Known issue A16: the controller gets the same notices as if the others had hung.
+TEST(WithoutProbes, IsolatedHostsInMostRacksThatNobodyReportsMarkNoOtherDown) {
+  SimulatedFleet fleet({.racks_per_site = 5, .hosts_per_rack = 3}, 1);
+  const Selector is_isolated = prepare_isolated_hosts(fleet, 3);
+  for (Daemon& daemon : fleet.daemons) daemon.loses_all_reports = !is_isolated(daemon);
+  isolate_daemons(fleet, is_isolated);
+  fleet.run_for(25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.daemons[1].down_count, 0), "down_count");
+}
+
+TEST(WithoutProbes, HungOrIsolatedDaemonWithPeersInThreeOfEightRacksGoesDown) {
+  for (const bool is_hung : {true, false}) {
+    SimulatedFleet fleet({.racks_per_site = 8, .hosts_per_rack = 1}, 1);
+    for (Daemon& daemon : fleet.daemons) daemon.probes_witnesses = false;
+    add_peers_where(fleet, [](const Daemon& left, const Daemon& right) { return left.rack / 4 == right.rack / 4; });
+    fleet.run_for(2s);
+    fleet.daemons[5].is_hung = is_hung;
+    isolate_daemons(fleet, select_rack(5));
+    fleet.run_for(12s);
+    expect_only_down(fleet, select_rack(5));
+  }
+}
+
+TEST(WithoutProbes, ThreeIsolatedRacksOfEightMarkNoOtherDown) {
+  SimulatedFleet fleet({.racks_per_site = 8, .hosts_per_rack = 3}, 1);
+  prepare_isolated_hosts(fleet, 0);
+  const Selector is_isolated = [](const Daemon& daemon) { return daemon.rack < 3; };
+  isolate_daemons(fleet, is_isolated);
+  fleet.run_for(30s);
+  expect_only_down(fleet, is_isolated);
 }
 
 TEST_F(WithoutProofs, DeadDaemonGoesDownByTheReportsOfTwoHosts) {
