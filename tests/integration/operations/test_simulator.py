@@ -179,6 +179,14 @@ def test_only_a_partitioned_rack_goes_down_in_a_fleet_with_shared_identities(clu
     assert [cluster.members[0].get(f"/v1/clients/sim-vm-{index}").status for index in (6, 7)] == [200, 404]
 
 
+def test_only_partitioned_racks_go_down_if_all_pg_peers_report(cluster, start_simulator):
+    fleet = ("--daemons", 200, "--clients", 10, "--rate", 10, "--duration", 1)
+    partition = ("--partition-rack-at", 0, "--failed-racks", 7, "--pg-peers-report")
+    report = start_simulator(cluster, *fleet, *partition).read_report()
+    assert report["rack_failure"]["down_count"] == report["rack_return"]["up_count"] == 70
+    assert report["rack_failure"]["report_count"] > 70 * 50
+
+
 def test_site_is_fenced_and_evacuated_and_its_instances_stay_denied(create_cluster, start_simulator):
     cluster = create_cluster(member_count=1)
     fleet = ("--agents", "--daemons", 20, "--clients", 45, "--map-clients", 1000, "--placement-clients")

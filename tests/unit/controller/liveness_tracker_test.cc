@@ -154,8 +154,11 @@ TEST_F(Liveness, IgnoresAFailureReportThatItsWithdrawalHasOvertaken) {
     tracker.add_notice(entries.at(0), now);
     renewed_reports.push_back(entries.at(2));
   }
+  // Reports without a proof count after 4 s.
+  advance_time(2s);
   EXPECT_THAT(list_confirmed_failures(), IsEmpty());
   for (const auto& entry : renewed_reports) tracker.add_notice(entry, now);
+  advance_time(2s);
   EXPECT_THAT(list_confirmed_failures(), SizeIs(1));
 }
 
