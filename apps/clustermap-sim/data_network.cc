@@ -10,14 +10,14 @@ void DataNetwork::probe_peers(DaemonId id, Subscriber& daemon) {
   probe_witnesses(id, daemon);
 }
 
-void DataNetwork::report_failure(DaemonId id, Subscriber& daemon, DaemonId target_id) {
+void DataNetwork::report_failures(DaemonId id, Subscriber& daemon, const std::vector<DaemonId>& target_ids) {
   constexpr int kUnansweredHeartbeatCount = 2;
-  reported_ids_[id].insert(target_id);
+  reported_ids_[id].insert(target_ids.begin(), target_ids.end());
   for (int count = 0; count < kUnansweredHeartbeatCount; ++count) {
-    daemon.record_heartbeat(target_id, false);
+    for (const DaemonId target_id : target_ids) daemon.record_heartbeat(target_id, false);
     probe_witnesses(id, daemon);
   }
-  daemon.report_failure(target_id);
+  for (const DaemonId target_id : target_ids) daemon.report_failure(target_id);
 }
 
 void DataNetwork::probe_witnesses(DaemonId id, Subscriber& daemon) const {

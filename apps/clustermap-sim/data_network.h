@@ -22,8 +22,8 @@ class DataNetwork {
 
   // Sends one round of heartbeats, to the witnesses and to the peers that daemon `id` reports.
   void probe_peers(DaemonId id, Subscriber& daemon);
-  // Sends the heartbeats that precede a report in a real daemon, and then the report.
-  void report_failure(DaemonId id, Subscriber& daemon, DaemonId target_id);
+  // Sends the heartbeats that precede reports in a real daemon, and then the reports.
+  void report_failures(DaemonId id, Subscriber& daemon, const std::vector<DaemonId>& target_ids);
 
  private:
   bool is_reachable(DaemonId id, DaemonId peer_id) const {

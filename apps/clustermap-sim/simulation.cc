@@ -498,6 +498,8 @@ class Simulation {
   // Spreads the reports evenly over `report_seconds`, in random order, and waits until the daemons `ids` are down.
   void execute_failure_plan(FailurePlan plan, const std::vector<DaemonId>& ids, double report_seconds) {
     std::ranges::shuffle(plan.reports, random_engine_);
+    // A daemon with many failed peers finds them in one round of heartbeats.
+    if (options_.do_pg_peers_report) std::ranges::sort(plan.reports, {}, &FailureReport::reporter_id);
     const TimeNs interval = to_nanoseconds(report_seconds) / std::ssize(plan.reports);
     for (TimeNs index = 0; FailureReport & report : plan.reports) report.time = interval * index++;
     processes_.call_daemon_processes(ControlOperation::kFailDaemons, [&](const std::vector<DaemonId>& own_ids) {

@@ -294,12 +294,14 @@ class SubscriberProcess {
   }
 
   void send_due_reports() {
-    for (; !pending_reports_.empty() && pending_reports_.front().time <= get_time_ns(); pending_reports_.pop_front()) {
-      const FailureReport& report = pending_reports_.front();
-      if (const auto reporter = subscribers_.find(report.reporter_id); reporter != subscribers_.end()) {
-        recorder_.record_report(report.reporter_id, report.target_id);
-        network_.report_failure(report.reporter_id, *reporter->second, report.target_id);
-      }
+    std::map<DaemonId, std::vector<DaemonId>> target_ids_by_reporter;
+    for (; !pending_reports_.empty() && pending_reports_.front().time <= get_time_ns(); pending_reports_.pop_front())
+      target_ids_by_reporter[pending_reports_.front().reporter_id].push_back(pending_reports_.front().target_id);
+    for (const auto& [reporter_id, target_ids] : target_ids_by_reporter) {
+      const auto reporter = subscribers_.find(reporter_id);
+      if (reporter == subscribers_.end()) continue;
+      for (const DaemonId target_id : target_ids) recorder_.record_report(reporter_id, target_id);
+      network_.report_failures(reporter_id, *reporter->second, target_ids);
     }
   }
 

@@ -23,6 +23,7 @@
 #include "controller/source_tracker.h"
 #include "controller/status_monitor.h"
 #include "protocol/quarantine.h"
+#include "relay/report_filter.h"
 #include "replica_client/replica_client.h"
 
 namespace clustermap::controller {
@@ -176,6 +177,8 @@ class Controller {
       status_.remove_contradicted_reports(entry);
       return;
     }
+    // Each relay process has filtered only its own share.
+    if (!report_filter_.try_admit_entry(records_, entry, now)) return;
     const auto age = std::chrono::duration_cast<ServiceTime>(now - origin_time);
     tracker_.add_notice(entry, get_service_time(), age);
     sources_.add_notice(records_, entry);
@@ -369,6 +372,7 @@ class Controller {
   bool has_placement_inputs_ = true;  // See check_placement_inputs().
   bool is_restoring_ = false;
   RelayClocks relay_clocks_;
+  relay::ReportFilter report_filter_;
   feed::TimePoint leadership_start_time_ = os::BootClock::now();
   LivenessTracker tracker_;
   SourceTracker sources_;

@@ -1,1 +1,1 @@
-add_clustermap_test(liveness clustermap_controller clustermap_relay)
+add_clustermap_test(liveness clustermap_controller clustermap_feed)

@@ -23,7 +23,7 @@ struct FleetShape {
   bool has_witnesses = true;      // Otherwise the controller selects them in the first seconds of the run.
 };
 
-// Runs the library's DaemonNotices and HeartbeatLog for each daemon, one relay's ReportFilter, and the controller's
+// Runs the library's DaemonNotices and HeartbeatLog for each daemon, and the controller's ReportFilter,
 // LivenessTracker and BatchSchedule, in simulated time. It models the storage system's heartbeats, both networks, and
 // the module without its guards. No daemon sends status reports.
 class SimulatedFleet {
