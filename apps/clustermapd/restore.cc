@@ -130,7 +130,8 @@ replica::NewGeneration make_generation(const restore::Plan& plan, const restore:
       .former_member_ids = plan.former_member_ids,
       .counters = {plan.counters.epoch, plan.counters.command_index, plan.counters.pool_id},
       .time_ms = now_ms,
-      .min_log_time_ms = compute_min_log_time_ms(evidence, plan.counters.epoch, now_ms)};
+      .min_log_time_ms = compute_min_log_time_ms(evidence, plan.counters.epoch, now_ms),
+      .last_result_epoch = plan.selection.common_history.last_epoch};
   for (const auto& [id, address] : plan.member_addresses) {
     pb::PaxosMember& member = *generation.members.add_members();
     member.set_id(id);
@@ -164,6 +165,7 @@ void restore_cluster(RestoreOptions options) {
   replica::MemberRestore member_restore(config);
   InputReader reader(config, member_restore);
   read_inputs(config, options, reader);
+  const restore::Evidence& evidence = reader.complete_evidence();
 
   const std::string admin_token = generate_random_hex(32);
   restore::Environment environment{.member_id = config.member_id,
@@ -172,7 +174,7 @@ void restore_cluster(RestoreOptions options) {
                                    .admin_token_sha256 = std::string(to_view(compute_sha256({admin_token})))};
   for (const auto& [id, endpoint] : config.members)
     environment.configured_addresses[id] = net::format_endpoint(endpoint);
-  Result<restore::Plan> plan = restore::plan_restore(reader.get_evidence(), options.decisions, environment);
+  Result<restore::Plan> plan = restore::plan_restore(evidence, options.decisions, environment);
   if (!plan) throw std::runtime_error(plan.error().message);
   convert_records(plan->records);
   check_own_key(config, *plan);
@@ -181,7 +183,7 @@ void restore_cluster(RestoreOptions options) {
   const restore::Selection& selection = plan->selection;
   const store::StateStore& base =
       member_restore.load_base(selection.base->name, selection.base->is_damaged, selection.base_state->log_index);
-  replica::NewGeneration generation = make_generation(*plan, reader.get_evidence(), environment.now_ms);
+  replica::NewGeneration generation = make_generation(*plan, evidence, environment.now_ms);
   generation.writes = compute_writes(base.get_installed_records(), plan->records);
 
   // The member's files change from here on, so the operator must get the result and its warnings.

@@ -5,8 +5,10 @@
 
 #include "client/cache/cache_files.h"
 #include "client/cache/high_water_mark.h"
+#include "protocol/generation_records.h"
 #include "replica/sequencer.h"
 #include "replica/server/revocations.h"
+#include "restore_lineage.h"
 #include "store/backup_file.h"
 
 namespace clustermap::server {
@@ -33,8 +35,14 @@ int64_t read_change_time_ms(const fs::path& path) {
 }
 
 restore::State make_state(const pb::ReplicatedState& state, RecordSet records, int64_t time_ms) {
-  return {state.epoch(),         state.hash(), std::move(records), state.installed_command_index(), state.chain_hash(),
-          state.applied_index(), time_ms};
+  return {.epoch = state.epoch(),
+          .hash = state.hash(),
+          .records = std::move(records),
+          .command_index = state.installed_command_index(),
+          .chain_hash = state.chain_hash(),
+          .log_index = state.applied_index(),
+          .time_ms = time_ms,
+          .block_count = state.series(static_cast<int>(store::Series::kResults)).end()};
 }
 
 std::set<MemberId> list_learners(const pb::PaxosConfiguration& configuration) {
@@ -45,11 +53,43 @@ std::set<MemberId> list_learners(const pb::PaxosConfiguration& configuration) {
   return ids;
 }
 
+int64_t read_block_time_ms(std::string_view row) {
+  return row.empty() ? 0 : store::parse_row<pb::ResultBlock>(row.substr(store::kNumberBytes)).results(0).timestamp_ms();
+}
+
 int64_t read_last_command_time_ms(const store::History& history) {
   const pb::SeriesRange& range = history.get_range(store::Series::kResults);
-  if (range.first() == range.end()) return 0;
-  const std::string row = history.read_row(store::Series::kResults, range.end() - 1);
-  return store::parse_row<pb::ResultBlock>(std::string_view(row).substr(store::kNumberBytes)).results(0).timestamp_ms();
+  return range.first() == range.end() ? 0
+                                      : read_block_time_ms(history.read_row(store::Series::kResults, range.end() - 1));
+}
+
+std::string describe_command(CommandIndex index, const auto& command, const std::string& body) {
+  return fmt::format("log_index {}, principal {}, request id {:?}: {:.500}", uint64_t{index}, command.principal(),
+                     command.request_id(), body);
+}
+
+// Describes the commands with which users have changed the map since the latest restore.
+std::vector<std::string> list_restoring_commands(const store::StateStore& store) {
+  const pb::Ancestry ancestry = read_ancestry(store.get_installed_records());
+  std::vector<std::string> descriptions;
+  if (!is_restoring(store.get_installed_records()) || ancestry.sources().empty()) return descriptions;
+  pb::ReplicaRequest::ListResults request;
+  request.set_descending(true);
+  bool is_done = false;
+  while (!is_done) {
+    const pb::ReplicaEvent::Results page = store.get_history().list_results(request);
+    for (const pb::CommandResult& result : page.results()) {
+      is_done |= result.epoch() <= ancestry.sources().rbegin()->next_epoch();
+      const bool is_of_controller =
+          result.principal() == kControllerPrincipal || result.principal() == kPeeringPrincipal;
+      if (!is_done && result.has_published_writes() && !is_of_controller)
+        descriptions.push_back(describe_command(result.command_index(), result, result.body()));
+    }
+    request.set_first_command_index(page.next_command_index());
+    is_done |= page.next_command_index() == 0;
+  }
+  std::ranges::reverse(descriptions);
+  return descriptions;
 }
 
 // Describes the commands of `sequencer` that have no result, except those that `descriptions` has.
@@ -57,8 +97,7 @@ void describe_commands(const replica::Sequencer& sequencer, std::map<uint64_t, s
   for (uint64_t index = sequencer.get_accepted_index();
        index > sequencer.get_installed_index() && !descriptions.contains(index); --index) {
     const pb::Command& command = *sequencer.get_command(index).command;
-    descriptions[index] = fmt::format("log_index {}, principal {}, request id {:?}: {:.500}", index,
-                                      command.principal(), command.request_id(), store::get_audit_body(command));
+    descriptions[index] = describe_command(index, command, store::get_audit_body(command));
   }
 }
 
@@ -90,6 +129,7 @@ restore::Input read_store(const fs::path& path, bool& is_recovering) {
                          (result.has_error() ? " (rejected)" : ""));
   }
   for (auto& [index, description] : descriptions) input.unresolved_commands.push_back(std::move(description));
+  input.restoring_commands = list_restoring_commands(store);
   return input;
 }
 
@@ -129,7 +169,10 @@ void check_member_directory(const fs::path& directory, std::string_view cluster_
 }  // namespace
 
 void InputReader::add_backup(const fs::path& file) {
-  const auto [header, transfer] = store::read_backup(file, [](store::Series, uint64_t, const std::string&) {});
+  std::string last_block;
+  const auto [header, transfer] = store::read_backup(file, [&](store::Series series, uint64_t, std::string row) {
+    if (series == store::Series::kResults) last_block = std::move(row);
+  });
   if (header.cluster_id() != config_.cluster_id) {
     throw std::runtime_error(fmt::format("{} is a backup of cluster {}, and {} has the cluster_id {}", file.string(),
                                          header.cluster_id(), config_.file.string(), config_.cluster_id));
@@ -137,11 +180,15 @@ void InputReader::add_backup(const fs::path& file) {
   RecordSet records = transfer.snapshot.sealed.records;
   apply_writes(records, transfer.snapshot.unsealed_writes.writes());
   const pb::PaxosPosition& position = transfer.checkpoint.position();
+  // Without quorum, the member may have lagged since its last command.
+  const int64_t time_ms = header.stale() ? read_block_time_ms(last_block) : header.created_ms();
   evidence_.inputs.push_back({.name = fs::canonical(file),
-                              .chosen = make_state(transfer.snapshot.state, records, header.created_ms()),
+                              .chosen = make_state(transfer.snapshot.state, records, time_ms),
                               .last_position = {position.ballot(), position.index()},
                               .learner_ids = list_learners(transfer.checkpoint.configuration()),
-                              .change_time_ms = header.created_ms()});
+                              .change_time_ms = header.created_ms(),
+                              .is_stale = header.stale()});
+  backup_states_[evidence_.inputs.back().name] = transfer.snapshot.state;
 }
 
 void InputReader::add_cache(const fs::path& directory) {
@@ -150,7 +197,12 @@ void InputReader::add_cache(const fs::path& directory) {
   if (path.filename() != config_.cluster_id) path /= config_.cluster_id;
   if (!fs::is_directory(path))
     throw std::runtime_error(fmt::format("--cache has no cache of this cluster: {} does not exist", path.string()));
-  const EpochState state = client::read_cached_epoch(path, kPublishedSections).state;
+  std::map<uint64_t, std::string> hashes;
+  const auto record_hashes = [&](const EpochState& state) {
+    hashes[state.epoch] = state.hash;
+    if (state.epoch > 1 && !state.parent_hash.empty()) hashes.try_emplace(state.epoch - 1, state.parent_hash);
+  };
+  const EpochState state = client::read_cached_epoch(path, kPublishedSections, record_hashes).state;
   if (state.interest) {
     throw std::runtime_error(fmt::format(
         "--cache {} holds a filtered map, which lacks the clients of other hosts; use the cache of a storage host",
@@ -162,8 +214,11 @@ void InputReader::add_cache(const fs::path& directory) {
         path.string()));
   }
   const int64_t time_ms = read_change_time_ms(path);
-  evidence_.inputs.push_back(
-      {.name = path, .is_cache = true, .chosen = {state.epoch, state.hash, state.records}, .change_time_ms = time_ms});
+  evidence_.inputs.push_back({.name = path,
+                              .is_cache = true,
+                              .chosen = {state.epoch, state.hash, state.records},
+                              .change_time_ms = time_ms,
+                              .epoch_hashes = std::move(hashes)});
   evidence_.observations.push_back({{.epoch = client::read_high_water_mark(path / client::kMarkName)}, time_ms});
 }
 
@@ -225,6 +280,24 @@ std::string InputReader::add_store(const fs::path& path, EpochNumber synced_epoc
   if (damage.empty()) return "";
   return fmt::format("the store {} is damaged, and readable only up to epoch {}: {}", path.string(),
                      uint64_t{input.chosen.epoch}, damage);
+}
+
+const restore::Evidence& InputReader::complete_evidence() {
+  for (restore::Input& input : evidence_.inputs) {
+    if (input.is_cache) continue;
+    if (const auto state = backup_states_.find(input.name); state != backup_states_.end()) {
+      read_backup_lineage(state->second, evidence_, input);
+      continue;
+    }
+    // A row that cannot be read leaves its hash unknown, as a trimmed one does.
+    try {
+      read_store_lineage(input.is_damaged ? restore_.salvage_store(input.name) : restore_.complete_store(input.name),
+                         evidence_, input);
+    } catch (const store::CorruptionError& error) {
+      fmt::print(stderr, "clustermapd: warning: the history of {} is damaged: {}\n", input.name, error.what());
+    }
+  }
+  return evidence_;
 }
 
 size_t InputReader::find_input(const fs::path& path) const {

@@ -16,7 +16,8 @@ class InputReader {
   // Reads the member's store, its archived stores, and the files beside its config.toml.
   void add_member_directory(const std::filesystem::path& directory);
 
-  const restore::Evidence& get_evidence() const { return evidence_; }
+  // Reads the hashes with which the inputs' histories are compared. Call it after the last input is added.
+  const restore::Evidence& complete_evidence();
   // Returns the index of the input that is at `path`, or else of the first one below it.
   size_t find_input(const std::filesystem::path& path) const;
 
@@ -27,6 +28,7 @@ class InputReader {
   const NodeConfig& config_;
   replica::MemberRestore& restore_;
   restore::Evidence evidence_;
+  std::map<std::string, pb::ReplicatedState> backup_states_;  // By Input::name.
 };
 
 }  // namespace clustermap::server

@@ -22,6 +22,63 @@ std::string describe_generation(const std::string& encoded_generation) {
   return encoded_generation.empty() ? "a map without a generation" : "generation " + encoded_generation;
 }
 
+// Bounds the reads of one message. Older results count, whoever their principal is.
+constexpr uint64_t kMaxScannedBlockCount = 16;
+
+bool is_controller(std::string_view principal) {
+  return principal == kControllerPrincipal || principal == kPeeringPrincipal;
+}
+
+CommandIndex find_last_user_result(const store::History& history) {
+  const pb::SeriesRange& range = history.get_range(store::Series::kResults);
+  CommandIndex command_index = 0;
+  for (uint64_t age = 1; age <= std::min(kMaxScannedBlockCount, range.end() - range.first()); ++age) {
+    const std::string row = history.read_row(store::Series::kResults, range.end() - age);
+    const auto block = store::parse_row<pb::ResultBlock>(std::string_view(row).substr(store::kNumberBytes));
+    for (auto result = block.results().rbegin(); result != block.results().rend(); ++result) {
+      if (!is_controller(result->principal())) return result->command_index();
+      command_index = result->command_index() - 1;
+    }
+  }
+  return command_index;
+}
+
+std::optional<ResultPosition> find_pending_results(const paxos::Core& core, const Sequencer& sequencer) {
+  std::optional<ResultPosition> position;
+  const auto is_of_controller = [&](CommandIndex index) {
+    return index <= sequencer.get_accepted_index() && is_controller(sequencer.get_command(index).command->principal());
+  };
+  for (uint64_t log_index = sequencer.get_store().get_state().applied_index() + 1; log_index <= core.get_last_index();
+       ++log_index) {
+    const paxos::EntryPointer entry = core.get_entry(log_index);
+    pb::LogPayload payload;
+    if (!entry || Sequencer::holds_commands(*entry) || !parse_message(entry->payload(), payload)) continue;
+    const pb::Results& results = payload.results();
+    for (int offset = 0; offset < results.executions_size(); ++offset) {
+      const CommandIndex index = results.first_command_index() + offset;
+      if (index > (position ? position->command_index : sequencer.get_installed_index()) && !is_of_controller(index))
+        position = {index, results.sealed_epoch() + 1, results.chain_hash()};
+    }
+  }
+  return position;
+}
+
+// Whether the restore has every result of the member that may have been acknowledged, or its operator has seen it.
+bool has_all_results(const pb::Ancestry::Source& source, const GenerationFacts& own) {
+  const auto is_listed = [&](const ResultPosition& results) {
+    return std::ranges::count(source.chain_hashes(), results.chain_hash) > 0;
+  };
+  const ResultPosition& installed = own.installed_results;
+  // A cache shows only epochs.
+  const bool has_commands = source.command_index() == 0 || installed.command_index <= source.command_index();
+  if (!is_listed(installed) && (installed.epoch > source.epoch() || !has_commands)) return false;
+  // As in an election, the greater log has every chosen entry of the other.
+  if (!own.pending_results || own.last_position <= std::pair(source.last_ballot(), source.last_log_index()))
+    return true;
+  const ResultPosition& pending = *own.pending_results;
+  return is_listed(pending) || pending.epoch <= source.epoch() || pending.command_index <= source.command_index();
+}
+
 }  // namespace
 
 PeerRelation relate_peer(const GenerationFacts& own, const pb::GenerationStamp& peer) {
@@ -36,7 +93,10 @@ PeerRelation relate_peer(const GenerationFacts& own, const pb::GenerationStamp& 
   if (get_generation(peer).number <= get_generation(own.stamp).number) return kForeign;
   if (own.is_restoring && peer.is_restored()) return kSuperseding;
   if (own.may_reach_majority) return kForeign;
-  return !own.has_voted || descends_from(peer.ancestry(), own.position) ? kSuperseding : kForeign;
+  if (!own.has_voted) return kSuperseding;
+  const bool is_kept =
+      descends_from(peer.ancestry(), own.position) && has_all_results(*find_source(peer.ancestry(), own.position), own);
+  return is_kept ? kSuperseding : kForeign;
 }
 
 GenerationGuard::GenerationGuard(const Context& context, store::WriteBuffer& buffer,
@@ -73,8 +133,8 @@ GenerationFacts GenerationGuard::collect_facts() const {
                         .has_log = core.get_last_index() > 0,
                         .has_voted = !core.has_only_fetched_entries()};
   facts.position.set_generation(encode_generation(read_generation(store.get_installed_reader())));
-  facts.position.set_epoch(store.get_installed_epoch());
-  if (store.get_installed_epoch() == store.get_state().epoch()) facts.position.set_hash(store.get_state().hash());
+  facts.position.set_epoch(store.get_state().epoch());
+  facts.position.set_hash(store.get_state().hash());
   const auto is_voting = [&](MemberId id) {
     if (id == context_.member_id) return core.get_state() != paxos::State::kRecovering;
     const paxos::PeerStatus status = core.get_peer_status(id);
@@ -82,6 +142,12 @@ GenerationFacts GenerationGuard::collect_facts() const {
   };
   facts.may_reach_majority = (facts.has_log && paxos::has_majority(core.get_configuration(), is_voting)) ||
                              (facts.has_voted && context_.now < context_.settings.paxos.recovery_timeout);
+  if (facts.may_reach_majority) return facts;
+  facts.installed_results = {find_last_user_result(store.get_history()), store.get_installed_epoch(),
+                             store.get_state().chain_hash()};
+  facts.pending_results = find_pending_results(core, context_.sequencer);
+  if (facts.pending_results)
+    facts.last_position = {core.get_entry(core.get_last_index())->ballot(), core.get_last_index()};
   return facts;
 }
 

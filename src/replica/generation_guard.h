@@ -13,16 +13,27 @@
 // already following, so a member without a generation is compatible with any generation that is not a restore's.
 namespace clustermap::replica {
 
+// The results up to some log entry. The controller's do not count, because it repeats its commands by itself.
+struct ResultPosition {
+  CommandIndex command_index = 0;  // Of the last one that counts.
+  EpochNumber epoch = 0;           // The last one that can hold their writes.
+  std::string chain_hash{};        // After the entry.
+};
+
 // What the rule needs to know about this member.
 struct GenerationFacts {
   pb::GenerationStamp stamp{};
-  pb::MapPosition position{};  // Its newest installed epoch.
+  pb::MapPosition position{};  // Its newest sealed epoch.
   bool is_bound = false;       // It has stored `stamp`, because it is copying that generation into an empty store.
   bool is_restoring = false;
   bool has_log = false;
   bool has_voted = false;  // Otherwise its store is only a copy of what its peers have.
   // It reaches a voting majority of its generation, or has started too recently to know.
   bool may_reach_majority = false;
+  // The rule needs the remaining fields only without `may_reach_majority`.
+  ResultPosition installed_results{};
+  std::optional<ResultPosition> pending_results{};  // Accepted, and perhaps acknowledged by another member.
+  std::pair<uint64_t, uint64_t> last_position{};    // The ballot and the index of its last log entry.
 };
 
 enum class PeerRelation : uint8_t {
@@ -32,7 +43,7 @@ enum class PeerRelation : uint8_t {
   kSuperseding,  // This member sets its store aside, and recovers in the peer's generation.
 };
 
-// A member that has voted gives way only to a restore that descends from its epoch, so nothing is lost by that, and
+// A member that has voted gives way only to a restore that has its epoch and results, so nothing is lost by that, and
 // only if its own generation has no majority, so a restore by mistake stops no cluster. A generation that is still
 // restoring has served nobody, and gives way to any later restore, because `restore status` may ask for one.
 PeerRelation relate_peer(const GenerationFacts& own, const pb::GenerationStamp& peer);

@@ -21,6 +21,8 @@ StoreRewriter::StoreRewriter(store::WriteBuffer& buffer, paxos::LogIndex last_lo
 }
 
 void StoreRewriter::write_generation(const NewGeneration& generation) {
+  if (generation.last_result_epoch < store_.get_installed_epoch())
+    store_.get_history().release_request_ids(generation.last_result_epoch);
   append_restore_command(generation);
   store_.install_writes(generation.writes);
   store_.seal_writes_after_gap(generation.counters.epoch);

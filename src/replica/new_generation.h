@@ -20,6 +20,8 @@ struct NewGeneration {
   uint64_t recorded_incarnation = 0;  // The highest that is known of earlier generations.
   pb::WriteSet writes{};
   std::string description{};  // JSON for the audit trail.
+  // The new map lacks the writes of the store's results with a later epoch.
+  EpochNumber last_result_epoch = UINT64_MAX;
 };
 
 // Turns the store of one generation into the first store of another. Does no I/O of its own.
@@ -29,7 +31,7 @@ class StoreRewriter {
   explicit StoreRewriter(store::WriteBuffer& buffer, paxos::LogIndex last_log_index = UINT64_MAX);
 
   const store::StateStore& get_store() const { return store_; }
-  // Drops the commands that have no result, as lost. Submits one synced batch.
+  // Drops the commands that have no result, as lost. Its last batch is synced.
   void write_generation(const NewGeneration& generation);
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct State {
   uint64_t log_index = 0;
   int64_t time_ms = 0;                  // Of the last command.
   std::vector<std::string> commands{};  // In a pending state: describes those whose results its entry adds.
+  uint64_t block_count = 0;             // Of the result blocks that `chain_hash` covers.
 };
 
 // A store, a backup or a cache.
@@ -36,6 +38,13 @@ struct Input {
   std::vector<std::string> unresolved_commands{};  // Describes those in its log that have no result there.
   std::set<MemberId> learner_ids{};
   int64_t change_time_ms = 0;  // Of its files.
+  // What its history retains of the states before `chosen`: the latest epochs' hashes, and the hashes at the chosen
+  // states of the other inputs. By epoch, and by block count.
+  std::map<uint64_t, std::string> epoch_hashes{};
+  std::map<uint64_t, std::string> chain_hashes{};
+  // If it is restoring: describes the commands with which users have changed the map since the restore.
+  std::vector<std::string> restoring_commands{};
+  bool is_stale = false;  // A backup from a member without quorum.
 };
 
 // A store that has lost some or all of its contents.

@@ -37,6 +37,12 @@ bool is_conflict(const pb::Ancestry& ancestry, const pb::PositionReport& report,
          std::ranges::none_of(report.answers(), covers_mark);
 }
 
+bool is_unverified(const pb::Ancestry& ancestry, EpochNumber source_epoch, const pb::MapPosition& position) {
+  const pb::Ancestry::Source* source = find_source(ancestry, position);
+  return source != nullptr && source->epoch() == source_epoch && !position.hash().empty() &&
+         position.epoch() + kMaxEarlierHashCount >= source_epoch && find_hash_prefix(*source, position.epoch()).empty();
+}
+
 std::optional<MinimumCounters> find_minimum_counters(const Generation& generation, EpochNumber first_epoch,
                                                      PoolId skipped_pool_id, const pb::PositionReport& report) {
   MinimumCounters highest;
@@ -86,6 +92,11 @@ std::string describe_conflict(const Answer& answer) {
 
 std::string describe_incompleteness(const Judgement& judgement) {
   if (judgement.state.has_discarded_changes() || !judgement.conflicts.empty()) return "changes are discarded";
+  if (!judgement.unverified_answers.empty()) {
+    const Answer& answer = judgement.unverified_answers.front();
+    return fmt::format("the source lacks the hash of epoch {}, which {} on host {} holds", answer.position().epoch(),
+                       answer.subscriber(), answer.host());
+  }
   const std::span<const DaemonId> ids = judgement.missing_daemon_ids;
   if (ids.empty()) return "no daemon was up that could confirm the restored map";
   return fmt::format("{} of {} daemons have not answered with a reliable high-water mark ({}{})", ids.size(),
@@ -144,7 +155,11 @@ Judgement judge_restore(const RecordReader& records, const pb::PositionReport& r
   Judgement judgement{.state = read_restore_state(records)};
   const pb::Ancestry ancestry = read_ancestry(records);
   for (const Answer& answer : report.answers()) {
-    if (is_conflict(ancestry, report, answer.position())) judgement.conflicts.push_back(answer);
+    if (is_conflict(ancestry, report, answer.position())) {
+      judgement.conflicts.push_back(answer);
+    } else if (is_unverified(ancestry, judgement.state.source_epoch(), answer.position())) {
+      judgement.unverified_answers.push_back(answer);
+    }
   }
   std::ranges::sort(judgement.conflicts, std::greater(), [](const Answer& answer) {
     return std::tuple(answer.position().epoch(), has_whole_map(answer), !answer.is_unknown());
@@ -200,7 +215,7 @@ std::string describe_judgement(const Judgement& judgement) {
 
 std::vector<Step> list_next_steps(const Judgement& judgement) {
   std::vector<Step> steps;
-  // A conflict below the source is of a generation that an earlier restore discarded, so its cache would lose more.
+  // A conflict below the source is of a shorter branch or a discarded generation, so its cache would lose more.
   if (!judgement.conflicts.empty() && get_highest_conflicting_epoch(judgement) > judgement.state.source_epoch())
     steps.push_back(make_cache_step(judgement));
   if (judgement.minimum_counters) {

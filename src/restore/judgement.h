@@ -22,13 +22,17 @@ struct Judgement {
   pb::RestoreState state;
   // The answers that the source does not descend from. The first is the newest, and has a whole map if any such does.
   std::vector<pb::PositionReport::Answer> conflicts{};
+  // The answers shortly below the source whose hashes it lacks, as a cache may. Each may be of another branch.
+  std::vector<pb::PositionReport::Answer> unverified_answers{};
   std::vector<DaemonId> missing_daemon_ids{};  // Up in the source, and without a reliable answer. Ascending.
   // Present if an answer has reached a counter of this generation, which only a wrong clock causes.
   std::optional<MinimumCounters> minimum_counters{};
   std::vector<MemberId> member_ids{};  // Of this generation.
 
-  // False if changes are discarded, or if no daemon was up that could prove anything.
-  bool can_become_complete() const { return !state.has_discarded_changes() && !state.up_daemon_ids().empty(); }
+  // False if changes are or may be discarded, or if no daemon was up that could prove anything.
+  bool can_become_complete() const {
+    return !state.has_discarded_changes() && unverified_answers.empty() && !state.up_daemon_ids().empty();
+  }
   bool is_complete() const { return can_become_complete() && conflicts.empty() && missing_daemon_ids.empty(); }
 };
 

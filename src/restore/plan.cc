@@ -12,6 +12,8 @@
 #include "map/tombstones.h"
 #include "module/indexes.h"
 #include "protocol/generation_records.h"
+#include "restore/record_scans.h"
+#include "restore/system_records.h"
 
 namespace clustermap::restore {
 namespace {
@@ -21,23 +23,6 @@ constexpr int64_t kMaxClockLagMs = 60'000;
 // With a correct clock, the first epoch of a restore leads it by less than this.
 constexpr int64_t kMaxRestoreLeadMs = 1000;
 constexpr std::string_view kOmissionReason = "omitted by a restore";
-
-// Calls `visitor` with the key and the contents of each well-formed record under `prefix`. It scans a copy, so
-// `visitor` may change `records`.
-template <typename Table>
-void visit_records(const RecordSet& records, std::string_view prefix, const auto& visitor) {
-  RecordSet(records).scan_records(prefix, {}, [&](std::string_view key, std::string_view value) {
-    if (const Table* record = map::decode_record<Table>(value)) visitor(key, *record);
-    return true;
-  });
-}
-
-void delete_records(RecordSet& records, std::string_view prefix) {
-  RecordSet(records).scan_records(prefix, {}, [&](std::string_view key, std::string_view /*value*/) {
-    records.delete_record(key);
-    return true;
-  });
-}
 
 fb::TotalsT read_totals(const RecordSet& records) {
   const auto* totals = map::find_decoded<fb::Totals>(records, module::kTotalsKey);
@@ -230,18 +215,6 @@ std::set<std::string, std::less<>> replace_tokens(Plan& plan, const std::string&
   return names;
 }
 
-// A client is protected from other orchestrators only while its owner has a system record, which a cache lacks.
-void register_owners(Plan& plan, const std::set<std::string, std::less<>>& token_names) {
-  fb::OwnerT owner;
-  owner.version = plan.counters.command_index;
-  visit_records<fb::Client>(plan.records, map::kClientPrefix, [&](std::string_view key, const fb::Client& client) {
-    const std::string owner_key = map::join_parts({map::kOwnerPrefix, map::to_view(client.owner())});
-    if (token_names.contains(map::to_view(client.owner())) && !plan.records.find_record(owner_key) &&
-        plan.selection.base_state->records.find_record(key) != plan.records.find_record(key))
-      plan.records.put_record(owner_key, map::encode_record(owner));
-  });
-}
-
 // `pool.create` may name a skipped id, under which the daemons may still store a lost pool's objects.
 void skip_pool_ids(Plan& plan) {
   fb::TotalsT totals = read_totals(plan.records);
@@ -352,7 +325,8 @@ Result<Plan> plan_restore(const Evidence& evidence, const Decisions& decisions, 
   choose_numbers(plan, evidence, decisions, environment);
   replace_members(plan, revocations, evidence, environment.now_ms);
   add_revocations(plan, revocations);
-  register_owners(plan, replace_tokens(plan, environment.admin_token_sha256));
+  restore_owners(plan, replace_tokens(plan, environment.admin_token_sha256));
+  delete_discarded_imports(plan);
   skip_pool_ids(plan);
   skip_snapshot_ids(plan);
   assume_hidden_boots(plan);

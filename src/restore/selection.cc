@@ -60,15 +60,18 @@ Result<Inputs> list_candidates(const Evidence& evidence, const Decisions& decisi
   }
   if (decisions.ignores_newer_inputs) return Inputs{&named};
   Inputs candidates;
-  std::map<EpochNumber, std::string> hashes;
   for (const Input& input : evidence.inputs) {
     if (!is_comparable(&input)) continue;
+    const auto other =
+        std::ranges::find_if(candidates, [&](const Input* earlier) { return have_diverged(*earlier, input); });
+    if (other != candidates.end()) {
+      return make_decision_error("--ignore-newer-inputs",
+                                 "two inputs are on different branches of one generation, and each has changes that "
+                                 "the other lacks; pass --source with the one whose changes to keep, and "
+                                 "--ignore-newer-inputs:" +
+                                     describe_inputs({*other, &input}));
+    }
     candidates.push_back(&input);
-    if (hashes.try_emplace(input.chosen.epoch, input.chosen.hash).first->second == input.chosen.hash) continue;
-    return make_decision_error("--ignore-newer-inputs",
-                               fmt::format("two inputs have different maps for epoch {}; pass --source and "
-                                           "--ignore-newer-inputs:{}",
-                                           uint64_t{input.chosen.epoch}, describe_inputs(candidates)));
   }
   return candidates;
 }
@@ -97,12 +100,24 @@ Selection select_chosen_state(const Inputs& candidates) {
   return selection;
 }
 
-// No secret and no restriction comes from the base of a cache, so any store or backup is safe.
-const Input* find_cache_base(const Evidence& evidence, const Input& cache) {
+// Returns the ancestry that ends with the selected state.
+pb::Ancestry extend_ancestry(const Selection& selection) {
+  pb::Ancestry ancestry = read_ancestry(selection.state->records);
+  *ancestry.add_sources() = selection.ancestor;
+  return ancestry;
+}
+
+// No secret and no restriction comes from the base of a cache, and no request id from after their common history, so
+// any store or backup is safe.
+void select_cache_base(Selection& selection, const Evidence& evidence) {
+  const pb::Ancestry ancestry = extend_ancestry(selection);
   const auto get_rank = [&](const Input& input) {
-    return std::tuple(!input.is_cache, get_generation(input) == get_generation(cache), input.chosen.command_index);
+    return std::tuple(!input.is_cache, get_generation(input) == get_generation(*selection.source),
+                      find_common_history(input, ancestry).last_epoch, input.chosen.command_index);
   };
-  return &*std::ranges::max_element(evidence.inputs, {}, get_rank);
+  selection.base = &*std::ranges::max_element(evidence.inputs, {}, get_rank);
+  selection.base_state = &selection.base->chosen;
+  selection.common_history = find_common_history(*selection.base, ancestry);
 }
 
 Status decide_pending_entries(Selection& selection, PendingDecision decision) {
@@ -130,6 +145,7 @@ Status decide_pending_entries(Selection& selection, PendingDecision decision) {
   }
   for (const State& state : pending) {
     if (state.epoch > selection.state->epoch) selection.ancestor.add_hashes(state.hash);
+    selection.ancestor.add_chain_hashes(state.chain_hash);
     selection.state = selection.base_state = &state;
   }
   CHECK_INVARIANT(selection.state->epoch + 1 == selection.ancestor.epoch() + selection.ancestor.hashes_size());
@@ -178,8 +194,7 @@ bool has_other_unsealed_writes(const State& state, const Selection& selection) {
 }
 
 void note_discarded_inputs(Selection& selection, const Evidence& evidence, const Inputs& candidates) {
-  pb::Ancestry ancestry = read_ancestry(selection.state->records);
-  (*ancestry.add_sources() = selection.ancestor).set_next_epoch(UINT64_MAX);
+  const pb::Ancestry ancestry = extend_ancestry(selection);
   const auto is_lost = [&](const State& state) {
     pb::MapPosition position;
     position.set_generation(encode_generation(read_generation(state.records)));
@@ -188,16 +203,24 @@ void note_discarded_inputs(Selection& selection, const Evidence& evidence, const
     return !descends_from(ancestry, position) || has_other_unsealed_writes(state, selection);
   };
   Inputs discarded;
+  std::string commands;
   for (const Input* input : list_current_inputs(evidence)) {
-    // An unfinished restore has fed no subscriber, so no barrier has succeeded in it.
-    if (std::ranges::count(candidates, input) > 0 || is_restoring(input->chosen.records)) continue;
+    if (std::ranges::count(candidates, input) > 0) continue;
+    const bool has_diverged =
+        get_generation(*input) == get_generation(*selection.source) && have_diverged(*input, *selection.source);
     // A pending state may have been acknowledged.
-    if (is_lost(input->chosen) || std::ranges::any_of(input->pending, is_lost)) discarded.push_back(input);
+    if (!has_diverged && !is_lost(input->chosen) && std::ranges::none_of(input->pending, is_lost)) continue;
+    // An unfinished restore has fed no subscriber, so only its own commands are lost.
+    if (is_restoring(input->chosen.records) && input->restoring_commands.empty()) continue;
+    discarded.push_back(input);
+    for (const std::string& command : input->restoring_commands) commands += "\n  " + command;
   }
   if (discarded.empty()) return;
   selection.has_discarded_changes = true;
   selection.warnings.push_back("the source lacks changes of these inputs, which are discarded:" +
                                describe_inputs(discarded));
+  if (!commands.empty())
+    selection.warnings.push_back("repeat these commands, which an unfinished restore has applied:" + commands);
 }
 
 }  // namespace
@@ -211,17 +234,15 @@ Result<Selection> select_source(const Evidence& evidence, const Decisions& decis
   const Result<Inputs> candidates = list_candidates(evidence, decisions);
   if (!candidates) return candidates.error();
   Selection selection = select_chosen_state(*candidates);
-  if (selection.base == nullptr) {
-    selection.base = find_cache_base(evidence, *selection.source);
-    selection.base_state = &selection.base->chosen;
-  }
-  const Generation generation = read_generation(selection.state->records);
-  if (read_generation(selection.base_state->records) == generation &&
-      selection.base_state->epoch <= selection.state->epoch)
+  selection.ancestor = describe_source(*selection.source, *selection.state);
+  if (selection.base == nullptr) select_cache_base(selection, evidence);
+  if (read_generation(selection.base_state->records) == read_generation(selection.state->records) &&
+      selection.base_state->epoch <= std::min(selection.state->epoch, selection.common_history.last_epoch))
     selection.chosen_time_ms = selection.base_state->time_ms;
-  selection.ancestor.set_generation(encode_generation(generation));
-  selection.ancestor.set_epoch(selection.state->epoch);
-  selection.ancestor.add_hashes(selection.state->hash);
+  if (selection.source->is_stale) {
+    selection.warnings.push_back(fmt::format(
+        "{} was saved without quorum, so it may lack commands from before its creation", selection.source->name));
+  }
   if (const Status status = decide_damages(selection, evidence, decisions.accepts_damaged_store); !status)
     return status.error();
   if (const Status status = decide_pending_entries(selection, decisions.pending_entries); !status)

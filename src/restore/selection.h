@@ -1,11 +1,11 @@
 #pragma once
 
 #include "base/result.h"
-#include "protocol/generation.pb.h"
-#include "restore/input.h"
+#include "restore/lineage.h"
 
-// The chosen states of one generation are totally ordered, so the newest has every change of the others. Nothing orders
-// the states of two generations, or those of releases without one, so the operator selects among them.
+// The chosen states of one generation are totally ordered unless a rollback has forked it, so the newest has every
+// change of the others. Nothing orders the branches of a fork, the states of two generations, or those of releases
+// without one, so the operator selects among them.
 namespace clustermap::restore {
 
 // The pointers refer to the Evidence.
@@ -15,7 +15,8 @@ struct Selection {
   // Supplies the system records, the request ids and the audit trail. It is `source`, unless that is a cache.
   const Input* base = nullptr;
   const State* base_state = nullptr;
-  pb::Ancestry::Source ancestor{};  // Describes `state`. Its `next_epoch` is not set.
+  pb::Ancestry::Source ancestor{};  // Describes `state`.
+  CommonHistory common_history{};   // Of `base` and `state`. The later request ids of `base` are discarded.
   int64_t chosen_time_ms = 0;       // `state` has every command that was chosen until then.
   bool has_discarded_changes = false;
   std::vector<std::string> warnings{};

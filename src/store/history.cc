@@ -318,6 +318,23 @@ void History::discard_rows_before(Series series, uint64_t row_number) {
   buffer_.add_mutation({Mutation::Kind::kDiscardRange, get_table(series), encode_number(0), encode_number(row_number)});
 }
 
+void History::release_request_ids(EpochNumber last_epoch) {
+  const pb::SeriesRange& range = get_range(Series::kResults);
+  for (uint64_t block_number = range.end(); block_number-- > range.first();) {
+    std::string row = read_row(Series::kResults, block_number);
+    auto block = parse_row<pb::ResultBlock>(std::string_view(row).substr(kNumberBytes));
+    for (pb::CommandResult& result : *block.mutable_results()) {
+      if (result.epoch() > last_epoch) result.clear_request_id();
+    }
+    row.resize(kNumberBytes);
+    block.AppendToString(&row);
+    buffer_.put_row(Table::kResults, encode_number(block_number), std::move(row));
+    buffer_.submit_batch();
+    if (block.results(0).epoch() <= last_epoch) return;
+  }
+  archive_.delete_results_after(last_epoch);
+}
+
 pb::PaxosEntry History::read_commands(uint64_t row_number) const {
   return read_message<pb::PaxosEntry>(Series::kCommands, row_number);
 }

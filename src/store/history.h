@@ -94,6 +94,9 @@ class History {
   // The last trim_rows() left results to archive, so that it would not occupy the event loop.
   bool has_results_to_trim() const { return get_range(Series::kResults).first() < trim_end_block_; }
   void discard_rows_before(Series series, uint64_t row_number);
+  // For a restore that lacks their writes: frees the request ids of the results after `last_epoch`, which stay in the
+  // audit trail. Submits batches.
+  void release_request_ids(EpochNumber last_epoch);
 
   pb::PaxosEntry read_commands(uint64_t row_number) const;
   // The result has no body and no reproducer. A trimmed one is abridged, as ResultArchive describes.

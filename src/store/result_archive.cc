@@ -63,6 +63,18 @@ void ResultArchive::expire_results(int64_t time_ms, uint64_t day_count) {
   }
 }
 
+void ResultArchive::delete_results_after(uint64_t last_epoch) {
+  pb::ArchivePage page;
+  do {
+    page = read_page(page.next_digest(), SIZE_MAX, PageTimer({}));
+    for (const pb::ArchivePage::Row& row : page.rows()) {
+      if (parse_row<pb::CommandResult>(std::string_view(row.value()).substr(kArchiveDayBytes)).epoch() > last_epoch)
+        buffer_.add_mutation({Mutation::Kind::kDelete, Table::kState, make_row_key(row.digest()), {}});
+    }
+    buffer_.submit_batch();
+  } while (page.has_next_digest());
+}
+
 pb::ArchivePage ResultArchive::read_page(std::string_view first_digest, size_t max_bytes,
                                          const PageTimer& timer) const {
   pb::ArchivePage page;

@@ -16,6 +16,8 @@ class ResultArchive {
   std::optional<pb::CommandResult> find_result(std::string_view request_key, ReadMode mode = ReadMode::kBlocking) const;
   // Lets the database delete the results that are over `day_count` days older than `time_ms`.
   void expire_results(int64_t time_ms, uint64_t day_count);
+  // Deletes the results with an epoch above `last_epoch`. Submits batches.
+  void delete_results_after(uint64_t last_epoch);
 
   // Returns the rows from `first_digest` on. `max_bytes` may be exceeded by one row.
   pb::ArchivePage read_page(std::string_view first_digest, size_t max_bytes, const PageTimer& timer) const;

@@ -15,6 +15,12 @@ PARTIAL_SUFFIX = ".partial"
 _READ_SIZE_BYTES = 1 << 20
 # How long a member waits for each part from its replica.
 _PART_TIMEOUT_S = 30
+# As in src/store/backup_file.cc.
+_SIGNATURE = b"clustermap backup\n"
+_MAX_HEADER_BYTES = 1 << 16
+# The field `stale` of BackupHeader, which is the last, and absent if false. No byte of `created_ms` but its last is
+# below 0x80.
+_STALE_FIELD = b"\x18\x01"
 
 
 class Backup(TypedDict):
@@ -30,6 +36,18 @@ class SavedBackup(Backup):
     """`record_error` is None if health and metrics now count the backup."""
 
     record_error: str | None
+
+
+def is_saved_with_quorum(file: FilePath) -> bool:
+    """Reads only the header. False if the backup is stale, or if `file` is no readable backup."""
+    try:
+        with open(file, "rb") as stream:
+            if stream.read(len(_SIGNATURE)) != _SIGNATURE:
+                return False
+            header = stream.read(min(int.from_bytes(stream.read(8), "big"), _MAX_HEADER_BYTES))
+    except OSError:
+        return False
+    return bool(header) and not header.endswith(_STALE_FIELD)
 
 
 def _read_block(response: http.client.HTTPResponse) -> bytes:

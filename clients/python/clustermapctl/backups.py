@@ -1,5 +1,6 @@
 """`backup save`: the choice of the file, and retention."""
 
+import contextlib
 import datetime
 import re
 import signal
@@ -8,7 +9,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from clustermap.backups import PARTIAL_SUFFIX
+from clustermap.backups import PARTIAL_SUFFIX, is_saved_with_quorum
 from clustermap.transport import quote_segment
 from clustermapctl import output
 from clustermapctl.operation import Invocation, UsageError
@@ -17,16 +18,26 @@ from clustermapctl.operation import Invocation, UsageError
 _MAX_PARTIAL_AGE_S = 24 * 3600
 
 
-def _apply_retention(new_file: Path, name_prefix: str, keep_count: int) -> list[str]:
-    """Returns the deleted backups. `new_file` stays even if an earlier clock has given the others later names."""
+def _apply_retention(earlier_files: list[Path], name_prefix: str, keep_count: int) -> list[str]:
+    """Returns the deleted backups. `earlier_files` preceded the new one, so no two concurrent runs delete each other's.
+
+    Only backups with quorum count, since a stale one may have an older map than all others.
+    """
     name_pattern = rf"{re.escape(name_prefix)}\d{{8}}T\d{{6}}\.\d{{6}}Z\.backup"
-    other_files = sorted(set(new_file.parent.iterdir()) - {new_file}, reverse=True)
-    old_files = [file for file in other_files if re.fullmatch(name_pattern, file.name)][keep_count - 1:]
-    for file in other_files:
-        is_partial = re.fullmatch(rf"\.{name_pattern}\.\w+{re.escape(PARTIAL_SUFFIX)}", file.name)
-        if file in old_files or (is_partial and time.time() - file.stat().st_mtime > _MAX_PARTIAL_AGE_S):
-            file.unlink(missing_ok=True)
-    return [file.name for file in old_files]
+    kept_count, deleted_names = 1, []
+    for file in sorted(earlier_files, reverse=True):
+        with contextlib.suppress(FileNotFoundError):
+            if re.fullmatch(rf"\.{name_pattern}\.\w+{re.escape(PARTIAL_SUFFIX)}", file.name):
+                if time.time() - file.stat().st_mtime > _MAX_PARTIAL_AGE_S:
+                    file.unlink()
+            elif not re.fullmatch(name_pattern, file.name):
+                continue
+            elif kept_count < keep_count:
+                kept_count += is_saved_with_quorum(file)
+            else:
+                file.unlink()
+                deleted_names.append(file.name)
+    return deleted_names
 
 
 def save_backup(invocation: Invocation) -> Any:
@@ -42,6 +53,7 @@ def save_backup(invocation: Invocation) -> Any:
     client = invocation.client
     name_prefix = f"{quote_segment(client.config.cluster_id)}-"
     file = Path(target)
+    earlier_files = [] if keep_count is None else list(file.iterdir())
     if is_directory:
         file /= f"{name_prefix}{datetime.datetime.now(datetime.UTC):%Y%m%dT%H%M%S.%fZ}.backup"
     if target == "-":
@@ -55,5 +67,5 @@ def save_backup(invocation: Invocation) -> Any:
     document: dict[str, Any] = {"file": str(file), **backup}
     # A stale backup may be older than those that it would displace.
     if keep_count is not None and not backup["stale"]:
-        document["deleted"] = _apply_retention(file, name_prefix, keep_count)
+        document["deleted"] = _apply_retention(earlier_files, name_prefix, keep_count)
     return document

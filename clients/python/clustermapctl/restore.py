@@ -3,10 +3,12 @@
 import base64
 import contextlib
 import hashlib
+import itertools
 import json
 import os
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from clustermap import Client, RefusedError, UnavailableError
@@ -71,10 +73,15 @@ def _list_key_changes(client: Client) -> Iterator[tuple[Command, Command]]:
     for relay in list_items("/v1/relays"):
         removal = {"type": "relay.remove", "name": relay["name"]}
         yield removal, {"type": "relay.add"} | select_fields(relay, "name address rack")
+    daemons = list_items("/v1/daemons")
+    # `host.move` leaves the rack of an agent's record, and `agent.add` accepts only that of the host's daemons.
+    racks = {daemon["host"]: daemon["rack"] for daemon in daemons}
     for agent in list_items("/v1/agents"):
         removal = {"type": "agent.remove", "host": agent["host"]}
+        if agent.get("rack"):
+            agent["rack"] = racks.get(agent["host"], agent["rack"])
         yield removal, {"type": "agent.add"} | select_fields(agent, "host public_key rack needs_session_proofs")
-    for daemon in list_items("/v1/daemons"):
+    for daemon in daemons:
         if daemon["public_key"] not in (None, _REMOVED_KEY):
             removal = {"type": "daemon.set_key", "id": daemon["id"]}
             yield removal, removal | {"public_key": daemon["public_key"]}
@@ -84,9 +91,34 @@ def _list_key_changes(client: Client) -> Iterator[tuple[Command, Command]]:
             yield command | {"public_keys": [_REMOVED_KEY]}, command | {"public_keys": item["public_keys"]}
 
 
-def _move_keys_to_file(invocation: Invocation, path: str) -> None:
-    """The file is durable before any key is removed, and a second run only adds to it."""
+def _sync_parent_directory(path: str) -> None:
+    descriptor = os.open(os.path.dirname(path) or ".", os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _bind_file_to_generation(path: str, generation_id: str) -> None:
+    """Renames the file of another restore. Its keys may have been removed since, but it may be their only copy."""
+    id_file = Path(f"{path}.generation")
+    if id_file.exists() and id_file.read_text(encoding="utf-8") == generation_id:
+        return
+    if os.path.isfile(path) and os.path.getsize(path) > 0:
+        new_path = next(name for index in itertools.count(1) if not os.path.lexists(name := f"{path}.{index}"))
+        os.rename(path, new_path)
+        _sync_parent_directory(path)
+        print_diagnostic(f"{path} is not of this restore, so it is now {new_path}")
+    with open(id_file, "w", encoding="utf-8") as file:
+        file.write(generation_id)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _move_keys_to_file(invocation: Invocation, path: str, generation_id: str) -> None:
+    """The file is durable before any key is removed, and a second run for the same restore only adds to it."""
     changes = list(_list_key_changes(invocation.client))
+    _bind_file_to_generation(path, generation_id)
     with open(path, "a+", encoding="utf-8") as file:
         file.seek(0)
         old_lines = file.readlines()
@@ -96,6 +128,7 @@ def _move_keys_to_file(invocation: Invocation, path: str) -> None:
         file.writelines(line for _, command in changes if (line := json.dumps(command) + "\n") not in known_lines)
         file.flush()
         os.fsync(file.fileno())
+    _sync_parent_directory(path)
     invocation.is_partly_applied = True
     invocation.recovery_hint = f"keep {path}, which has the removed keys, and repeat the command"
     for start in range(0, len(changes), _BATCH_SIZE):
@@ -108,7 +141,7 @@ def finish_restore(invocation: Invocation) -> Any:
     options = invocation.options
     if options.incomplete and options.remove_keys:
         raise UsageError("expected only one of --accept-loss and --remove-keys")
-    _wait_for_answers(invocation)
+    status: Any = _wait_for_answers(invocation)
     fields = invocation.get_fields()
     if options.remove_keys:
         fields["incomplete"] = "keys_removed"
@@ -119,7 +152,7 @@ def finish_restore(invocation: Invocation) -> Any:
         # The member checks this last, so no key is removed for a restore that cannot finish, or that is complete.
         if not options.remove_keys or error.field != "incomplete":
             raise
-    _move_keys_to_file(invocation, options.remove_keys)
+    _move_keys_to_file(invocation, options.remove_keys, status["generation"]["id"])
     return invocation.client.finish_restore(request_id, **fields)
 
 

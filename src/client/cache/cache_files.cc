@@ -56,7 +56,8 @@ SectionMask detect_snapshot_sections(const Path& directory, SectionMask expected
   return expected_sections;
 }
 
-CachedEpoch read_cached_epoch(const Path& directory, SectionMask sections) {
+CachedEpoch read_cached_epoch(const Path& directory, SectionMask sections,
+                              const std::function<void(const EpochState&)>& on_epoch) {
   CachedEpoch cached;
   cached.state.sections = sections;
   SnapshotDecoder decoder(sections, {.accepts_interest = true});
@@ -66,11 +67,12 @@ CachedEpoch read_cached_epoch(const Path& directory, SectionMask sections) {
     if (auto decoded = decoder.add_chunk(chunk); decoded && *decoded) cached.state = std::move(**decoded);
     return true;
   });
+  if (on_epoch && cached.state.epoch != 0) on_epoch(cached.state);
   for (const Path& path : list_files(directory, kSegmentPrefix)) {
     // apply_delta leaves the state unchanged for a delta that is corrupt, obsolete or after a gap.
     const size_t segment_bytes = read_frames(path, [&](std::string_view payload) {
       const std::optional<Delta> delta = Delta::parse_bytes(payload);
-      if (delta) std::ignore = apply_delta(cached.state, *delta);
+      if (delta && apply_delta(cached.state, *delta) && on_epoch) on_epoch(cached.state);
       return delta.has_value();
     });
     cached.delta_bytes += std::max(segment_bytes, kMinSegmentBytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <set>
 
 #include "records/epoch_state.h"
@@ -21,7 +22,8 @@ struct CachedEpoch {
 std::set<std::filesystem::path> list_files(const std::filesystem::path& directory, std::string_view prefix);
 // The sections for which the snapshot verifies. `expected_sections` are preferred, and are the default.
 SectionMask detect_snapshot_sections(const std::filesystem::path& directory, SectionMask expected_sections);
-// Verifies every epoch hash.
-CachedEpoch read_cached_epoch(const std::filesystem::path& directory, SectionMask sections);
+// Verifies every epoch hash. `on_epoch` receives each intact epoch, in ascending order.
+CachedEpoch read_cached_epoch(const std::filesystem::path& directory, SectionMask sections,
+                              const std::function<void(const EpochState&)>& on_epoch = {});
 
 }  // namespace clustermap::client

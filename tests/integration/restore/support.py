@@ -6,9 +6,10 @@ import time
 
 from harness import BINARY_DIRECTORY, wait_until
 from harness.cluster import REPOSITORY_DIRECTORY
-from harness.subscribers import fill_cache
+from harness.subscribers import create_daemon, fill_cache
 
 FENCE = {"type": "blocklist.add", "address": "10.0.0.1"}
+FENCE_COMMAND = "blocklist add --address 192.0.2.1 --wait"
 SHIFT_LIBRARY = REPOSITORY_DIRECTORY / "build/release/test-bin/libshifted_clock.so"
 
 
@@ -46,6 +47,31 @@ def write_cache(cluster, directory, **options):
         return cluster.apply_command(grant)["epoch"]
 
     return fill_cache(cluster.client_config_file, directory, grant_key, **options)
+
+
+def start_direct_daemon(host, daemon_id):
+    directory = host.cluster.directory
+    return host.start_reader(
+        daemon_id=daemon_id, socket_path=directory / "absent.sock", cache_directory=directory / f"cache-{daemon_id}"
+    )
+
+
+def boot_direct_daemon(host, daemon_id):
+    create_daemon(host.cluster, daemon_id, host=f"direct-{daemon_id}", public_key=host.public_key)
+    daemon = start_direct_daemon(host, daemon_id)
+    daemon.call_method("boot_daemon")
+    daemon.wait_for_status(is_up=True)
+    return daemon
+
+
+def wait_for_restore(cluster, field):
+    """Returns /v1/restore once its `field` is true or not empty."""
+
+    def try_read_restore():
+        status = cluster.members[0].get("/v1/restore").json
+        return status.get(field) and status
+
+    return wait_until(try_read_restore, f"{field} in /v1/restore")
 
 
 def copy_directory(member, directory):

@@ -4,18 +4,17 @@ import shutil
 
 import pytest
 
-from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import wait_for_warning
 from harness.restores import erase_member, restore_cluster, run_restore, save_backup
-from harness.subscribers import create_daemon
-from integration.restore.support import FENCE, list_items
+from integration.restore.support import (
+    FENCE, FENCE_COMMAND, boot_direct_daemon, list_items, start_direct_daemon, wait_for_restore,
+)
 
 EXIT_REFUSED = 3
 EXIT_UNAVAILABLE = 5
 EXIT_BARRIER_TIMEOUT = 8
-FENCE_COMMAND = "blocklist add --address 192.0.2.1 --wait"
 
 
 @pytest.fixture
@@ -27,31 +26,6 @@ def cluster(create_cluster):
 def host(cluster):
     with Host(cluster, "host-1") as host:
         yield host
-
-
-def start_direct_daemon(host, daemon_id):
-    directory = host.cluster.directory
-    return host.start_reader(
-        daemon_id=daemon_id, socket_path=directory / "absent.sock", cache_directory=directory / f"cache-{daemon_id}"
-    )
-
-
-def boot_direct_daemon(host, daemon_id):
-    create_daemon(host.cluster, daemon_id, host=f"direct-{daemon_id}", public_key=host.public_key)
-    daemon = start_direct_daemon(host, daemon_id)
-    daemon.call_method("boot_daemon")
-    daemon.wait_for_status(is_up=True)
-    return daemon
-
-
-def wait_for_restore(cluster, field):
-    """Returns /v1/restore once its `field` is true or not empty."""
-
-    def try_read_restore():
-        status = cluster.members[0].get("/v1/restore").json
-        return status.get(field) and status
-
-    return wait_until(try_read_restore, f"{field} in /v1/restore")
 
 
 @pytest.mark.parametrize("later_daemon_answers", [False, True])

@@ -1,14 +1,18 @@
 """Log entries that a store has accepted, and does not know to be chosen."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import wait_until
 from harness.agents import create_key_file
+from harness.replica_connection import wait_for_warning
 from harness.restores import erase_member, restore_cluster, run_restore, save_backup, wait_for_stored_epoch
 from integration.restore.support import FENCE, copy_directory, list_items, write_cache
 
@@ -118,4 +122,41 @@ def test_stores_that_have_applied_every_entry_need_no_decision(create_cluster, k
     inputs = [text for member in kept_members[1:] for text in ("--member-dir", member.directory)]
     summary = restore_cluster(cluster, *inputs, kept_members=kept_members, decides_pending_entries=False)
     assert summary["source_epoch"] == epoch
+    assert len(list_items(cluster, "blocklist")) == 1
+
+
+def test_survivor_with_a_pending_entry_joins_no_restore_that_lacks_it(create_cluster):
+    """The survivor cannot tell whether a third member has accepted the fence, and the leader has acknowledged it."""
+    cluster = create_cluster(member_count=5, settings={"replica": {"election_timeout_ms": 5000}})
+    leader = cluster.wait_for_leader()
+    restored, survivor, *other_members = (member for member in cluster.members if member is not leader)
+    epoch = cluster.apply_command({"type": "flag.set", "flag": "noout", "scope": "cluster"})["epoch"]
+    for member in (restored, survivor):
+        wait_for_stored_epoch(member, epoch)
+    restored.kill()
+
+    def count_fence_keys():
+        return sum(file.read_bytes().count(b"a/block/") for file in survivor.data_directory.glob("store/*.log"))
+
+    initial_count = count_fence_keys()
+    with ThreadPoolExecutor() as executor:
+        for member in other_members:
+            member.send_signal(signal.SIGSTOP)
+        executor.submit(leader.send_command, FENCE)
+        wait_until(lambda: count_fence_keys() > initial_count, "the result in the survivor's log")
+        cluster.kill_nodes([leader, *other_members])
+    # For 2 s after its start, a member gives way to no restore, so the warning below would show nothing.
+    time.sleep(2)
+    cluster.members, admin_token = [restored, survivor], cluster.admin_token
+    arguments = ["--members", f"{restored.id},{survivor.id}", "--pending-entries", "apply"]
+    source_epoch = json.loads(run_restore(restored, *arguments).stdout)["source_epoch"]
+    cluster.admin_token = admin_token
+    assert survivor.get_status()["epoch"] == source_epoch
+    restored.start()
+    wait_for_warning(survivor, "generation_conflict")
+    assert not list(survivor.data_directory.glob("before-restore-*"))
+
+    survivor.terminate()
+    assert "blocklist.add" in run_restore(survivor, *arguments).stderr
+    cluster.start()
     assert len(list_items(cluster, "blocklist")) == 1

@@ -186,3 +186,50 @@ def test_curl_downloads_a_backup(create_cluster, tmp_path, version_option):
     command += ["--output", tmp_path / "backup", f"https://127.0.0.1:{cluster.members[0].https_port}/v1/backup"]
     subprocess.run(command, check=True)
     assert inspect_backup(cluster, tmp_path / "backup")["epoch"] == epoch
+
+
+def test_stale_backups_do_not_count_toward_the_retention(create_cluster):
+    cluster = create_cluster(member_count=3)
+    tool, directory = Clustermapctl(cluster), cluster.directory / "backups"
+    directory.mkdir()
+
+    def save_backups(count):
+        return [tool.get_json("backup save backups --keep 3") for _ in range(count)]
+
+    backups = save_backups(2)
+    cluster.kill_nodes(cluster.members[1:])
+    wait_until(lambda: cluster.members[0].get("/readyz").status == 503, "the loss of quorum")
+    backups += save_backups(2)
+    cluster.start()
+    backups += save_backups(1)
+    assert [backup["stale"] for backup in backups] == [False, False, True, True, False]
+    assert len(list(directory.iterdir())) == 5
+    backups += save_backups(2)
+    assert {f"backups/{file.name}" for file in directory.iterdir()} == {backup["file"] for backup in backups[-3:]}
+
+
+def test_concurrent_runs_do_not_delete_each_others_backups(create_cluster):
+    cluster = create_cluster(member_count=1)
+    tool, directory = Clustermapctl(cluster), cluster.directory / "backups"
+    directory.mkdir()
+    for _ in range(10):
+        processes = [tool.start_process("backup save backups --keep 1") for _ in range(2)]
+        outputs = [process.communicate() for process in processes]
+        assert [process.returncode for process in processes] == [0, 0], outputs
+        assert len(list(directory.iterdir())) in (1, 2)
+
+
+def test_restore_of_a_stale_backup_dates_the_possible_loss_from_its_last_command(create_cluster):
+    cluster = create_cluster(member_count=3)
+    tool, lagging_member = Clustermapctl(cluster), cluster.members[0]
+    cluster.wait_for_convergence()
+    lagging_member.terminate()
+    cluster.apply_command({"type": "blocklist.add", "address": "10.0.0.1"})
+    fence_time_ms = time.time() * 1000
+    cluster.kill_nodes()
+    lagging_member.start()
+    wait_until(lambda: lagging_member.get_status()["epoch"], "the stale map")
+    assert tool.get_json("backup save map.backup")["stale"]
+    summary = restore_cluster(cluster, "--file", cluster.directory / "map.backup", finishes=False)
+    assert "saved without quorum" in summary["warnings"]
+    assert 0 < tool.get_json("restore status")["source"]["time_ms"] <= fence_time_ms

@@ -8,10 +8,11 @@ import pytest
 
 from clustermap.subscriber import Subscriber
 from harness import wait_until
-from harness.agents import Host
+from harness.agents import Host, create_key_file
 from harness.clustermapctl import Clustermapctl
 from harness.restores import restore_cluster, save_backup
 from harness.subscribers import boot_daemon, create_daemon, send_hello
+from integration.restore.support import list_values
 
 EXIT_REFUSED = 3
 FENCE = {"type": "blocklist.add", "client": "vm", "instance_id": "old"}
@@ -159,3 +160,29 @@ def test_daemon_that_reaches_only_a_relay_answers_through_it(cluster):
         wait_until(lambda: poll_daemon(lambda: get_restore(cluster)["complete"]), "the answer through the relay")
         epoch = Clustermapctl(cluster).get_json("restore finish")["epoch"]
         wait_until(lambda: poll_daemon(lambda: daemon.state.epoch >= epoch), "the restored map")
+
+
+def restore_and_import_keys(cluster):
+    restore_cluster(cluster, kept_members=cluster.members, finishes=False)
+    Clustermapctl(cluster).run_command("restore finish --remove-keys keys.jsonl --wait-timeout 1ms")
+    Clustermapctl(cluster).run_command("import keys.jsonl --yes")
+
+
+def test_removed_keys_of_a_moved_host_can_be_imported(cluster):
+    create_daemon(cluster, 0, host="storage", rack="rack1")
+    public_key = create_key_file(cluster.directory / "agent.pem")
+    cluster.apply_command({"type": "agent.add", "host": "storage", "rack": "rack1", "public_key": public_key})
+    cluster.apply_command({"type": "host.move", "host": "storage", "rack": "rack2"})
+    restore_and_import_keys(cluster)
+    assert list_values(cluster, "agents", "rack") == ["rack2"]
+
+
+def test_file_of_removed_keys_has_none_of_an_earlier_restore(cluster):
+    for host in ("kept", "leaked"):
+        public_key = create_key_file(cluster.directory / f"{host}.pem")
+        cluster.apply_command({"type": "agent.add", "host": host, "public_key": public_key})
+    restore_and_import_keys(cluster)
+    cluster.apply_command({"type": "agent.remove", "host": "leaked"})
+    restore_and_import_keys(cluster)
+    assert list_values(cluster, "agents", "host") == ["kept"]
+    assert "leaked" in (cluster.directory / "keys.jsonl.1").read_text()

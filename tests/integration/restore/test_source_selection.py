@@ -7,7 +7,7 @@ import pytest
 from harness.agents import Host, create_key_file
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons, list_daemon_ids
-from harness.restores import erase_member, finish_restore, restore_cluster, run_restore, save_backup
+from harness.restores import erase_member, finish_restore, reinstate_admin_token, restore_cluster, run_restore, save_backup
 from harness.tokens import create_token
 from integration.restore.support import FENCE, copy_directory, create_pool, list_items, list_values, write_cache
 
@@ -149,3 +149,47 @@ def test_unusable_input_is_refused_and_nothing_changes(create_cluster, tmp_path)
     assert list_daemon_ids(cluster.start()) == [1]
     erase_member(cluster.members[0])
     assert "no store or backup" in run_restore(cluster.members[0], exit_code=1).stderr
+
+
+def test_fence_from_a_cache_stays_protected_from_other_orchestrators(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    owner_token, _ = (create_token(cluster, name, "orchestrator") for name in ("owner", "other"))
+    key = create_key_file(tmp_path / "key.pem")
+    fences = [{"client": name, "instance_id": "old"} for name in ("earlier-vm", "later-vm")]
+    for fence in fences:
+        grant = {"type": "client.grant", "name": fence["client"], "public_keys": [key], "pools": {}}
+        cluster.apply_command(grant, token=owner_token)
+        if fence is fences[0]:
+            save_backup(cluster, tmp_path / "backup")
+        cluster.apply_command({"type": "blocklist.add"} | fence, token=owner_token)
+        cluster.apply_command({"type": "client.revoke", "name": fence["client"]}, token=owner_token)
+    write_cache(cluster, tmp_path / "cache")
+    restore_cluster(cluster, "--file", tmp_path / "backup", "--cache", tmp_path / "cache")
+    Clustermapctl(cluster).run_command(f"token reissue {tmp_path}/tokens")
+    for name, expected_status in [("other", 403), ("owner", 200)]:
+        token = (tmp_path / f"tokens/{name}.token").read_text().strip()
+        for fence in fences:
+            assert cluster.resolve_command({"type": "blocklist.remove"} | fence, token=token).status == expected_status
+
+
+def test_restore_from_a_cache_executes_the_retry_of_a_discarded_command(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    tool, secret = Clustermapctl(cluster), cluster.admin_token
+    kept_command = {"type": "flag.set", "flag": "noout", "scope": "cluster"}
+    kept_index = cluster.apply_command(kept_command, request_id="kept")["log_index"]
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    write_cache(cluster, tmp_path / "cache")
+    restore_cluster(cluster, "--file", backup_file, finishes=False)
+    reinstate_admin_token(cluster, secret)
+    cluster.apply_command(FENCE, request_id="discarded")
+    (cluster.directory / "commands.jsonl").write_text('{"type": "blocklist.add", "address": "10.0.0.2"}\n')
+    tool.run_command("import commands.jsonl --yes")
+
+    arguments = ["--cache", tmp_path / "cache", "--source", tmp_path / "cache"]
+    assert 'request id "discarded"' in restore_cluster(cluster, *arguments, kept_members=[member])["warnings"]
+    assert list_items(cluster, "blocklist") == [] and member.get("/v1/commands/discarded").status == 404
+    assert cluster.apply_command(kept_command, request_id="kept")["log_index"] == kept_index
+    cluster.apply_command(FENCE, request_id="discarded")
+    tool.run_command("import commands.jsonl --yes")
+    assert list_values(cluster, "blocklist", "address") == ["10.0.0.1", "10.0.0.2"]

@@ -6,6 +6,7 @@
 #include "feed/position_table.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
+#include "plan_checks.h"
 
 namespace clustermap::restore_simulation {
 namespace {
@@ -16,7 +17,11 @@ constexpr int64_t kDayMs = 86'400'000;
 std::string get_generation(const State& state) { return encode_generation(read_generation(state.records)); }
 
 Input make_cache(const Daemon& daemon, int64_t copy_time_ms) {
-  return {.name = "cache", .is_cache = true, .chosen = daemon.cache, .change_time_ms = copy_time_ms};
+  return {.name = "cache",
+          .is_cache = true,
+          .chosen = daemon.cache,
+          .change_time_ms = copy_time_ms,
+          .epoch_hashes = {daemon.epoch_hashes.begin(), daemon.epoch_hashes.lower_bound(daemon.cache.epoch)}};
 }
 
 std::set<std::string> list_token_names(const RecordSet& records) {
@@ -78,6 +83,10 @@ void Operator::resolve_error(const Error& error) {
         std::ranges::max_element(evidence_.inputs, {}, [](const Input& input) { return input.chosen.epoch; });
     decisions_.source_index =
         world_.draw_chance(70) ? newest - evidence_.inputs.begin() : world_.draw_below(evidence_.inputs.size());
+  } else if (error.field == "--ignore-newer-inputs") {
+    check_promise(world_.has_forked, "the restore reports a fork that did not happen");
+    if (!decisions_.source_index) decisions_.source_index = world_.draw_below(evidence_.inputs.size());
+    decisions_.ignores_newer_inputs = true;
   } else if (error.field == "--pending-entries") {
     decisions_.pending_entries =
         world_.draw_chance(70) ? restore::PendingDecision::kApply : restore::PendingDecision::kDiscard;
@@ -108,6 +117,9 @@ void Operator::run_offline_restore() {
       continue;
     }
     check_plan(*plan);
+    check_inputs(world_, evidence_, *plan, statistics_);
+    check_system_records(world_, *plan, statistics_);
+    check_survivors(world_, evidence_, decisions_, *plan, statistics_);
     ++statistics_[plan->selection.source->is_cache ? "source is a cache" : "source is a store or a backup"];
     has_applied_unchosen_entry_ = plan->records.find_record(kUnchosenEntryKey).has_value();
     for (const Input& input : evidence_.inputs) seen_generations_.insert(get_generation(input.chosen));
@@ -140,7 +152,7 @@ void Operator::check_plan(const restore::Plan& plan) const {
       check_promise(is_omission || plan.records.find_record(key), fmt::format("{} of {} is lost", key, input.name));
       return true;
     });
-    if (!is_comparable) continue;
+    if (!is_comparable || decisions_.ignores_newer_inputs) continue;
     check_promise(selection.state->epoch >= input.chosen.epoch &&
                       (selection.source->is_cache || selection.state->command_index >= input.chosen.command_index),
                   "the source is older than " + input.name);
@@ -169,6 +181,7 @@ pb::PositionReport Operator::collect_answers() {
       ++statistics_["answered with only a high-water mark"];
       answer.mutable_position()->set_epoch(daemon.high_water_mark);
       answer.mutable_position()->clear_hash();
+      hashless_ids_.insert(id);
     }
     answer.set_subscriber(std::to_string(id));
     answer.set_is_unknown(!world_.get_state().records.find_record(map::make_daemon_key(id)));
@@ -226,6 +239,7 @@ bool Operator::restore_cluster() {
   gather_inputs();
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     run_offline_restore();
+    if (world_.draw_chance(20)) world_.apply_restoring_command(environment_.member_id);
     if (world_.draw_chance(7)) return false;
     const restore::Judgement judgement = restore::judge_restore(world_.get_state().records, collect_answers());
     check_promise(!restore::list_next_steps(judgement).empty(), "the status names no next step");

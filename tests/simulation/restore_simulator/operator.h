@@ -5,9 +5,6 @@
 
 namespace clustermap::restore_simulation {
 
-// Counts the decisions and the outcomes, by name.
-using Statistics = std::map<std::string, uint64_t>;
-
 // Restores a World with the production planner and judgement. It misses inputs, may have a wrong clock, and makes each
 // decision at random, but only once an error asks for it. Throws std::runtime_error if a promise is violated.
 class Operator {
@@ -23,6 +20,8 @@ class Operator {
   bool has_applied_unchosen_entry() const { return has_applied_unchosen_entry_; }
   const std::set<std::string>& get_seen_generations() const { return seen_generations_; }
   const std::set<DaemonId>& get_awaited_daemon_ids() const { return awaited_daemon_ids_; }
+  // The daemons that have answered with only a high-water mark.
+  const std::set<DaemonId>& get_hashless_ids() const { return hashless_ids_; }
 
  private:
   void add_directory(const MemberDirectory& directory);
@@ -42,7 +41,7 @@ class Operator {
   restore::Evidence evidence_;
   restore::Decisions decisions_;
   restore::Environment environment_;
-  std::set<DaemonId> answering_ids_, awaited_daemon_ids_;
+  std::set<DaemonId> answering_ids_, awaited_daemon_ids_, hashless_ids_;
   bool has_applied_unchosen_entry_ = false;
   std::set<std::string> seen_generations_;
   pb::RestoreState outcome_;

@@ -13,15 +13,6 @@ namespace {
 
 constexpr DaemonId kInitialDaemonCount = 4;
 
-std::vector<std::string> list_keys(const RecordSet& records, std::string_view prefix) {
-  std::vector<std::string> keys;
-  records.scan_records(prefix, {}, [&](std::string_view key, std::string_view /*value*/) {
-    keys.emplace_back(key);
-    return true;
-  });
-  return keys;
-}
-
 void put_member(RecordSet& records, MemberId id, CommandIndex version) {
   fb::MemberT member;
   member.version = version;
@@ -43,8 +34,21 @@ void seal_state(State& state) { state.hash = compute_epoch_hash(++state.epoch, g
 
 }  // namespace
 
+std::vector<std::string> list_keys(const RecordSet& records, std::string_view prefix) {
+  std::vector<std::string> keys;
+  records.scan_records(prefix, {}, [&](std::string_view key, std::string_view /*value*/) {
+    keys.emplace_back(key);
+    return true;
+  });
+  return keys;
+}
+
 void check_promise(bool condition, const std::string& violation) {
   if (!condition) throw std::runtime_error(violation);
+}
+
+bool has_unsealed_writes(const State& state) {
+  return compute_epoch_hash(state.epoch, get_published_digests(state.records)) != state.hash;
 }
 
 World::World(uint64_t seed) : random_(seed), log_{{{}, 1}} {
@@ -81,6 +85,12 @@ State World::derive_state(const State& previous, const Change& change) {
   State state = previous;
   change(state.records, ++state.command_index);
   state.chain_hash = draw_bytes();
+  if (get_published_digests(state.records) != get_published_digests(previous.records)) {
+    const std::string name = encode_hex(state.chain_hash.substr(0, 8));
+    state.records.put_record(map::join_parts({kEffectPrefix, name}), "1");
+    state.records.put_record(map::join_parts({kResultPrefix, name}), std::to_string(state.epoch + 1));
+  }
+  ++state.block_count;
   ++state.log_index;
   state.time_ms = now_ms;
   state.commands = {fmt::format("command {}", uint64_t{state.command_index})};
@@ -99,8 +109,10 @@ void World::commit_change(const Change& change) {
       ++state.log_index;
     }
     seal_state(state);
-    if (!is_restoring(state.records)) record_epoch(state.epoch);
+    if (!is_restoring(state.records) && !is_on_second_branch_) record_epoch(state.epoch);
   }
+  epoch_hashes_[state.epoch] = state.hash;
+  chain_hashes_[state.block_count] = state.chain_hash;
   log_.push_back({state, ballot_});
   for (auto& [id, daemon] : daemons) {
     if (daemon.is_connected && draw_chance(80)) try_feed_daemon(daemon);
@@ -122,7 +134,7 @@ void World::record_pool_id(PoolId pool_id) {
   if (!is_new) on_repeated_number(fmt::format("pool id {}", pool_id), entry->second);
 }
 
-bool World::try_feed_daemon(Daemon& daemon) const {
+bool World::try_feed_daemon(Daemon& daemon) {
   const State& state = get_state();
   if (is_restoring(state.records) || state.epoch < daemon.high_water_mark ||
       !check_generation_order(read_generation(daemon.cache.records), read_generation(state.records)) ||
@@ -131,6 +143,9 @@ bool World::try_feed_daemon(Daemon& daemon) const {
   if (daemon.cache.epoch != state.epoch) daemon.previous_cache = daemon.cache;
   daemon.cache = {state.epoch, state.hash, state.records};
   daemon.cache.records.copy_section(Section::kSystem, {});
+  // A snapshot has only its own hash and its parent's.
+  daemon.epoch_hashes = {draw_chance(30) ? epoch_hashes_.lower_bound(state.epoch - 1) : epoch_hashes_.begin(),
+                         epoch_hashes_.end()};
   daemon.high_water_mark = state.epoch;
   daemon.has_reliable_mark = true;
   return true;
@@ -142,6 +157,9 @@ Input World::make_store(size_t chosen_count, size_t accepted_count) const {
               .chosen = log_[chosen_count - 1].state,
               .last_position = {last.ballot, last.state.log_index},
               .change_time_ms = now_ms};
+  store.epoch_hashes = {epoch_hashes_.begin(), epoch_hashes_.lower_bound(store.chosen.epoch)};
+  store.chain_hashes = {chain_hashes_.begin(), chain_hashes_.lower_bound(store.chosen.block_count)};
+  if (is_restoring(store.chosen.records) && accepted_count > 1) store.restoring_commands = {"a command"};
   for (size_t index = chosen_count; index < accepted_count; ++index) {
     if (!log_[index].is_empty) store.pending.push_back(log_[index].state);
   }
@@ -232,9 +250,16 @@ void World::change_access() {
       return commit_change(delete_key(key));
     }
     default:
-      const std::string key = map::make_instance_blocklist_key("vm", name);
-      commit_restriction(key, /*is_record_present=*/true,
-                         [&](RecordSet& records, CommandIndex) { records.put_record(key, "fence"); });
+      // An orchestrator fences an instance of an absent client.
+      const std::string key = map::make_instance_blocklist_key(name, "instance");
+      commit_restriction(key, /*is_record_present=*/true, [&](RecordSet& records, CommandIndex version) {
+        fb::BlocklistEntryT entry;
+        entry.version = version;
+        entry.client = name;
+        entry.owner = "orchestrator";
+        records.put_record(key, map::encode_record(entry));
+        records.put_record(map::join_parts({map::kFenceOwnerPrefix, name}), entry.owner);
+      });
   }
 }
 
@@ -315,6 +340,44 @@ void World::run_random_step() {
   kind < 9 ? inject_member_fault() : inject_daemon_fault();
 }
 
+void World::fork_generation() {
+  if (log_.size() < 2 || !has_generation(log_.front().state.records)) return;
+  has_forked = is_on_second_branch_ = true;
+  for (const MemberId id : list_members()) {
+    if (directories[id].is_cut_off || draw_chance(60)) continue;
+    write_directory(directories[id], log_.size(), log_.size());
+    directories[id].is_cut_off = true;
+  }
+  // The rollback keeps the members and the daemons' states, whose changes need more than a bare majority's log.
+  const auto get_topology = [this] { return std::pair(list_members(), list_up_daemons()); };
+  const auto topology = get_topology();
+  for (uint64_t count = 1 + draw_below(4); count > 0 && log_.size() > 1; --count) {
+    const Entry entry = log_.back();
+    log_.pop_back();
+    if (get_topology() == topology) continue;
+    log_.push_back(entry);
+    break;
+  }
+  // The new leader seals the writes that it finds.
+  State state = get_state();
+  epoch_hashes_.erase(epoch_hashes_.upper_bound(state.epoch), epoch_hashes_.end());
+  chain_hashes_.erase(chain_hashes_.upper_bound(state.block_count), chain_hashes_.end());
+  if (has_unsealed_writes(state)) seal_state(state);
+  epoch_hashes_[state.epoch] = state.hash;
+  for (auto& [id, daemon] : daemons) daemon.is_connected &= daemon.high_water_mark <= state.epoch;
+  state.commands.clear();
+  ++state.log_index;
+  log_.push_back({state, ++ballot_});
+  for (uint64_t count = 1 + draw_below(8); count > 0; --count) change_access();
+  if (draw_chance(30)) copies.push_back(make_store(log_.size(), log_.size()));
+}
+
+void World::apply_restoring_command(MemberId member_id) {
+  const std::string key = map::make_client_key(encode_hex(draw_bytes()));
+  commit_change([&](RecordSet& records, CommandIndex) { records.put_record(key, "key"); });
+  write_directory(directories[member_id], log_.size(), log_.size());
+}
+
 void World::lose_majority() {
   bool has_unchosen_entry = false;
   for (const MemberId id : list_members()) {
@@ -338,8 +401,18 @@ void World::lose_majority() {
 
 void World::start_generation(const restore::Plan& plan, MemberId member_id, int64_t clock_time_ms) {
   State state{plan.counters.epoch - 1, {}, plan.records, plan.counters.command_index, draw_bytes(), 1, clock_time_ms};
+  // As the store does. The checks of the plan have permitted any other result without an effect.
+  for (const std::string& key : list_keys(state.records, kResultPrefix)) {
+    if (std::stoull(std::string(*state.records.find_record(key))) > plan.selection.common_history.last_epoch ||
+        !state.records.find_record(map::join_parts({kEffectPrefix, key.substr(kResultPrefix.size())})))
+      state.records.delete_record(key);
+  }
+  state.block_count = plan.selection.base_state->block_count + 1;
   seal_state(state);
   log_ = {{state, ++ballot_}};
+  is_on_second_branch_ = false;
+  epoch_hashes_ = {{state.epoch, state.hash}};
+  chain_hashes_ = {{state.block_count, state.chain_hash}};
   for (const auto& [id, address] : plan.member_addresses) directories[id].is_cut_off = false;
   write_directory(directories[member_id], 1, 1);
 }

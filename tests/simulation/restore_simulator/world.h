@@ -13,8 +13,19 @@ namespace clustermap::restore_simulation {
 using restore::Input;
 using restore::State;
 
+// Counts the decisions and the outcomes, by name.
+using Statistics = std::map<std::string, uint64_t>;
+
 // Only an entry that was never chosen writes this record.
 inline constexpr std::string_view kUnchosenEntryKey = "t/unchosen";
+// Each command that changes the map writes two records with its own name: one in the map, and one that stands for its
+// result in the history. The value of the second is the result's epoch.
+inline constexpr std::string_view kEffectPrefix = "t/effect/";
+inline constexpr std::string_view kResultPrefix = "s/result/";
+
+std::vector<std::string> list_keys(const RecordSet& records, std::string_view prefix);
+// Considers only the published sections.
+bool has_unsealed_writes(const State& state);
 
 // Throws std::runtime_error with `violation` unless `condition` holds.
 void check_promise(bool condition, const std::string& violation);
@@ -30,6 +41,7 @@ struct MemberDirectory {
 struct Daemon {
   State cache{};  // Has only the published sections. Its epoch is 0 if the cache is lost.
   State previous_cache{};
+  std::map<uint64_t, std::string> epoch_hashes{};  // Of the epochs that its files still have.
   EpochNumber high_water_mark = 0;
   bool has_reliable_mark = false;
   bool is_connected = true;
@@ -59,13 +71,18 @@ class World {
 
   // Applies a command, or injects a fault that leaves a quorum.
   void run_random_step();
+  // Rolls the members back to an earlier entry, from which they continue while the daemons with later epochs are
+  // paused. Some members keep the first branch.
+  void fork_generation();
+  // Applies a command while the generation is restoring, and writes it to the store of `member_id`.
+  void apply_restoring_command(MemberId member_id);
   // Stops every member, each at some recent position of the log, and destroys some of their files.
   void lose_majority();
   // Replaces the log with the first state of `plan`, which `member_id` made at `clock_time_ms`.
   void start_generation(const restore::Plan& plan, MemberId member_id, int64_t clock_time_ms);
   void finish_restore(const pb::WriteSet& writes);
   // Returns false if the daemon refuses the current map.
-  bool try_feed_daemon(Daemon& daemon) const;
+  bool try_feed_daemon(Daemon& daemon);
 
   int64_t now_ms = 1'800'000'000'000;
   MemberId last_member_id = 5;
@@ -75,6 +92,7 @@ class World {
   std::map<std::string, Restriction> restrictions;  // By record key.
   std::set<std::string> token_hashes;               // Of every secret that was ever issued.
   std::set<std::string> unchosen_chain_hashes;      // Of the states whose entries were accepted, but never chosen.
+  bool has_forked = false;
   // Is called with each epoch or pool id that is used again, and with the generation that first used it.
   std::function<void(const std::string& description, const std::string& generation)> on_repeated_number;
 
@@ -104,6 +122,9 @@ class World {
   std::mt19937_64 random_;
   std::vector<Entry> log_;
   uint64_t ballot_ = 1;
+  bool is_on_second_branch_ = false;
+  // Of the generation's states on the current branch.
+  std::map<uint64_t, std::string> epoch_hashes_, chain_hashes_;
   std::map<std::string, EpochNumber> last_epochs_;  // By generation.
   std::map<PoolId, std::string> pool_generations_;
 };

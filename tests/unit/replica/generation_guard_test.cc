@@ -58,6 +58,25 @@ TEST(GenerationGuardTest, AVoterGivesWayOnlyIfItLosesNothingAndHasNoMajority) {
   }
 }
 
+TEST(GenerationGuardTest, AVoterWithAUsersResultThatTheRestoreLacksIsAhead) {
+  pb::GenerationStamp restored = make_restored_stamp(20, make_stamp(10));
+  pb::Ancestry::Source& source = *restored.mutable_ancestry()->mutable_sources(0);
+  source.set_command_index(50);
+  source.set_last_ballot(7);
+  source.set_last_log_index(200);
+  GenerationFacts own = make_voter(make_stamp(10));
+  own.installed_results = {51, kSourceEpoch, "installed"};
+  EXPECT_EQ(relate_peer(own, restored), kForeign);
+  source.add_chain_hashes("installed");
+  EXPECT_EQ(relate_peer(own, restored), kSuperseding);
+
+  own.pending_results = {52, kSourceEpoch + 1, "pending"};
+  own.last_position = {7, 201};
+  EXPECT_EQ(relate_peer(own, restored), kForeign);
+  own.last_position = {6, 201};
+  EXPECT_EQ(relate_peer(own, restored), kSuperseding);
+}
+
 TEST(GenerationGuardTest, AGenerationThatIsRestoringGivesWayToTheNextRestore) {
   GenerationFacts own = make_voter(make_restored_stamp(20, make_stamp(10)), 10 * kSourceEpoch);
   own.may_reach_majority = true;

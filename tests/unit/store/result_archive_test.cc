@@ -28,6 +28,25 @@ TEST(ResultArchiveTest, CompactionDeletesOnlyExpiredResults) {
   EXPECT_TRUE(buffer.find_row(Table::kState, kFormatVersionKey));
 }
 
+TEST(ResultArchiveTest, RestoreReleasesTheRequestIdsOfLaterEpochs) {
+  TestStore store;
+  History& history = store->get_history();
+  for (uint64_t epoch = 1; epoch <= 4; ++epoch) {
+    store.result_epoch = epoch;
+    store.append_block("ann", 1);
+  }
+  history.trim_rows({.result_count = 2});
+  store.submit_writes();
+  ASSERT_EQ(history.count_archived_blocks(), 2);
+  for (const uint64_t last_epoch : {3, 1}) {
+    history.release_request_ids(last_epoch);
+    for (uint64_t index = 1; index <= 4; ++index)
+      EXPECT_EQ(history.find_result(make_request_key("ann", "r" + std::to_string(index))).has_value(),
+                index <= last_epoch);
+  }
+  EXPECT_EQ(history.list_results({}).results_size(), 2);
+}
+
 TEST(ResultArchiveTest, SnapshotFromBeforeTheFirstTrimmingFindsAnArchivedResult) {
   TestStore store;
   for (int count = 0; count < 3; ++count) store.append_block("ann", 1);

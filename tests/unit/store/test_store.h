@@ -58,6 +58,7 @@ class TestStore {
       result.set_command_index(index);
       result.set_principal(principal);
       result.set_timestamp_ms(timestamp_ms);
+      result.set_epoch(result_epoch);
       result.set_request_id("r" + std::to_string(index));
       if (fault != nullptr) *result.mutable_error()->mutable_fault() = *fault;
       block.add_batch_numbers(state.first_unresolved_batch());
@@ -71,6 +72,7 @@ class TestStore {
   }
 
   int64_t timestamp_ms = 0;
+  uint64_t result_epoch = 0;
 
  private:
   void open_store() {
