@@ -6,6 +6,7 @@
 #include "client/cache/cache_files.h"
 #include "client/cache/high_water_mark.h"
 #include "protocol/generation_records.h"
+#include "replica/claim_judge.h"
 #include "replica/sequencer.h"
 #include "replica/server/revocations.h"
 #include "restore_lineage.h"
@@ -130,6 +131,11 @@ restore::Input read_store(const fs::path& path, bool& is_recovering) {
   }
   for (auto& [index, description] : descriptions) input.unresolved_commands.push_back(std::move(description));
   input.restoring_commands = list_restoring_commands(store);
+  const pb::ClaimLedger ledger = replica::read_claim_ledger(database.get_buffer().get_database());
+  for (const pb::EpochClaim& claim : ledger.claims()) {
+    if (claim.has_other_hash() && ledger.generation() == encode_generation(read_generation(input.chosen.records)))
+      input.claims.push_back({claim.subscriber(), claim.epoch(), claim.hash()});
+  }
   return input;
 }
 

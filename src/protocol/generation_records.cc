@@ -81,7 +81,7 @@ const pb::Ancestry::Source* find_source(const pb::Ancestry& ancestry, const pb::
                     ? sources.begin()
                     : std::ranges::find(sources, position.generation(), &pb::Ancestry::Source::generation);
   // A high-water mark may be of a later generation than the cached map.
-  if (position.generation().empty() || position.hash().empty()) {
+  if (position.generation().empty() || position.hash().empty() || position.sections() == 0) {
     while (source != sources.end() && position.epoch() >= source->next_epoch()) ++source;
   }
   return source == sources.end() ? nullptr : &*source;

@@ -23,9 +23,12 @@ std::string read_epoch_hash(const store::History& history, EpochNumber epoch) {
 
 }  // namespace
 
+pb::ClaimLedger read_claim_ledger(const store::Database& database) {
+  return store::parse_row<pb::ClaimLedger>(database.find_row(store::Table::kState, kLedgerKey).value_or(""));
+}
+
 ClaimJudge::ClaimJudge(const Context& context, store::WriteBuffer& buffer) : context_(context), buffer_(buffer) {
-  const auto ledger =
-      store::parse_row<pb::ClaimLedger>(buffer.get_database().find_row(store::Table::kState, kLedgerKey).value_or(""));
+  const pb::ClaimLedger ledger = read_claim_ledger(buffer.get_database());
   if (ledger.generation() != get_generation()) return;
   overruled_subscribers_.insert(ledger.overruled_subscribers().begin(), ledger.overruled_subscribers().end());
   for (const pb::EpochClaim& claim : ledger.claims()) claims_[claim.subscriber()] = {claim, 0, true, true};

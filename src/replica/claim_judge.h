@@ -8,6 +8,9 @@
 
 namespace clustermap::replica {
 
+// Returns the claims that a ClaimJudge has recorded. They may be of an earlier generation than the store.
+pb::ClaimLedger read_claim_ledger(const store::Database& database);
+
 // Subscribers receive only chosen epochs, so one that holds an epoch which the cluster lacks proves that members were
 // rolled back. This class judges such claims, stores those that it finds contradicted, and repeats them to the peers.
 //

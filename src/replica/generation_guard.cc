@@ -135,6 +135,7 @@ GenerationFacts GenerationGuard::collect_facts() const {
   facts.position.set_generation(encode_generation(read_generation(store.get_installed_reader())));
   facts.position.set_epoch(store.get_state().epoch());
   facts.position.set_hash(store.get_state().hash());
+  facts.position.set_sections(kPublishedSections);
   const auto is_voting = [&](MemberId id) {
     if (id == context_.member_id) return core.get_state() != paxos::State::kRecovering;
     const paxos::PeerStatus status = core.get_peer_status(id);

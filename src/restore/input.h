@@ -24,6 +24,13 @@ struct State {
   uint64_t block_count = 0;             // Of the result blocks that `chain_hash` covers.
 };
 
+// A subscriber's epoch for which a member has chosen another hash.
+struct Claim {
+  std::string subscriber;
+  EpochNumber epoch = 0;
+  std::string hash{};
+};
+
 // A store, a backup or a cache.
 struct Input {
   std::string name;  // Its path.
@@ -44,7 +51,8 @@ struct Input {
   std::map<uint64_t, std::string> chain_hashes{};
   // If it is restoring: describes the commands with which users have changed the map since the restore.
   std::vector<std::string> restoring_commands{};
-  bool is_stale = false;  // A backup from a member without quorum.
+  bool is_stale = false;        // A backup from a member without quorum.
+  std::vector<Claim> claims{};  // That the operator has not overruled.
 };
 
 // A store that has lost some or all of its contents.

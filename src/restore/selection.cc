@@ -200,6 +200,7 @@ void note_discarded_inputs(Selection& selection, const Evidence& evidence, const
     position.set_generation(encode_generation(read_generation(state.records)));
     position.set_epoch(state.epoch);
     position.set_hash(state.hash);
+    position.set_sections(kPublishedSections);
     return !descends_from(ancestry, position) || has_other_unsealed_writes(state, selection);
   };
   Inputs discarded;
@@ -221,6 +222,23 @@ void note_discarded_inputs(Selection& selection, const Evidence& evidence, const
                                describe_inputs(discarded));
   if (!commands.empty())
     selection.warnings.push_back("repeat these commands, which an unfinished restore has applied:" + commands);
+}
+
+// A claim proves a fork even if no input has the other branch, and if its subscriber does not answer.
+void note_claimed_branches(Selection& selection, const Evidence& evidence) {
+  for (const Input& input : evidence.inputs) {
+    if (get_generation(input) != get_generation(*selection.source)) continue;
+    for (const Claim& claim : input.claims) {
+      const std::string_view prefix = find_hash_prefix(selection.ancestor, claim.epoch);
+      if (!prefix.empty() && claim.hash.starts_with(prefix)) continue;
+      selection.has_discarded_changes = true;
+      selection.warnings.push_back(fmt::format(
+          "{} holds epoch {} of another branch than {}, which the source lacks; to keep that branch instead, restore "
+          "again from its cache",
+          claim.subscriber, uint64_t{claim.epoch}, input.name));
+      return;
+    }
+  }
 }
 
 }  // namespace
@@ -252,6 +270,7 @@ Result<Selection> select_source(const Evidence& evidence, const Decisions& decis
         "no input has the result of these commands, so they are not applied:\n  {}", fmt::join(commands, "\n  ")));
   }
   note_discarded_inputs(selection, evidence, *candidates);
+  note_claimed_branches(selection, evidence);
   return selection;
 }
 

@@ -241,8 +241,10 @@ AttachmentListener::HeldEpoch Subscription::get_held_epoch() const {
   const EpochState& contents = map.get_state().contents;
   const RecordSet& records =
       contents.epoch == 0 || lacks_revocations(contents.sections) ? revocations_.get_records() : contents.records;
-  if (marked_epoch > contents.epoch)
-    return {.epoch = marked_epoch, .records = records, .is_reliable = is_mark_reliable()};
+  if (marked_epoch > contents.epoch) {
+    const pb::MapPosition proven = cache_->get_cache().get_mark().proven_epoch.to_position();
+    return {marked_epoch, {}, records, is_mark_reliable(), proven.epoch() == marked_epoch ? proven.hash() : ""};
+  }
   return {contents.epoch, contents.hash, records, is_mark_reliable()};
 }
 

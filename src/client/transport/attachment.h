@@ -43,6 +43,7 @@ class AttachmentListener {
     std::string hash{};        // May be empty.
     RecordSet records{};       // Their revocations apply to the issuer of the agent's credential.
     bool is_reliable = false;  // No process of this subscriber has seen a later epoch.
+    std::string mark_hash{};   // If it lacks the map of `epoch`: the hash in its high-water mark. May be empty.
   };
 
   virtual ~AttachmentListener() = default;

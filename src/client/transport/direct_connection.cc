@@ -115,7 +115,8 @@ void DirectConnection::complete_positions(pb::PositionReport& report) {
   pb::MapPosition& position = *report.mutable_answers(0)->mutable_position();
   if (held.epoch > position.epoch()) {
     position.set_epoch(held.epoch);
-    position.clear_hash();
+    position.set_hash(held.mark_hash);
+    position.clear_sections();
   }
   if (daemon_id_ && held.is_reliable) report.add_reliable_daemon_ids(*daemon_id_);
 }

@@ -8,9 +8,10 @@ import pytest
 
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
+from harness.replica_connection import wait_for_warning
 from harness.restores import erase_member, restore_cluster, run_restore, save_backup
 from integration.restore.support import (
-    FENCE_COMMAND, boot_direct_daemon, copy_directory, list_items, wait_for_restore, write_cache,
+    FENCE_COMMAND, boot_direct_daemon, copy_directory, list_items, start_direct_daemon, wait_for_restore, write_cache,
 )
 
 EXIT_REFUSED = 3
@@ -45,7 +46,7 @@ def fork(create_cluster, tmp_path):
         while epoch < first_epoch + 5:
             command = {"type": "attribute.set", "scope": "cluster", "key": "epoch", "value": str(epoch)}
             epoch = cluster.apply_command(command)["epoch"]
-        yield SimpleNamespace(cluster=cluster, daemon=daemon, first_inputs=first_inputs)
+        yield SimpleNamespace(cluster=cluster, host=host, daemon=daemon, first_inputs=first_inputs)
         daemon.process.send_signal(signal.SIGCONT)
 
 
@@ -79,3 +80,27 @@ def test_daemon_on_the_shorter_branch_keeps_the_restore_incomplete(fork, tmp_pat
         assert wait_for_restore(cluster, "conflicts")["conflicts"][0]["subscriber"] == "daemon 0"
     message = Clustermapctl(cluster).run_command("restore finish --wait-timeout 60", EXIT_REFUSED).stderr
     assert ("does not descend from" if source == "store" else "lacks the hash of epoch") in message
+
+
+def test_high_water_mark_on_the_shorter_branch_is_a_conflict(fork):
+    cluster = fork.cluster
+    fork.daemon.process.kill()
+    fork.daemon.process.wait()
+    for file in (cluster.directory / "cache-0" / cluster.cluster_id).iterdir():
+        if file.name.startswith(("snapshot", "deltas-")):
+            file.unlink()
+    restore_cluster(cluster, kept_members=cluster.members, finishes=False)
+    start_direct_daemon(fork.host, 0)
+    assert wait_for_restore(cluster, "conflicts")["conflicts"][0]["subscriber"] == "daemon 0"
+
+
+def test_recorded_claim_shows_the_other_branch_without_an_answer(fork):
+    cluster = fork.cluster
+    (member,) = cluster.members
+    fork.daemon.process.send_signal(signal.SIGCONT)
+    wait_for_warning(member, "data_lost")
+    fork.daemon.process.kill()
+    member.terminate()
+    summary = restore_cluster(cluster, kept_members=[member], finishes=False)
+    assert "daemon:0 holds epoch" in summary["warnings"]
+    assert "changes are discarded" in member.get("/v1/restore").json["summary"]

@@ -156,7 +156,14 @@ void Operator::check_plan(const restore::Plan& plan) const {
     check_promise(selection.state->epoch >= input.chosen.epoch &&
                       (selection.source->is_cache || selection.state->command_index >= input.chosen.command_index),
                   "the source is older than " + input.name);
-    check_promise(!is_unchosen || input.last_position.first <= selection.source->last_position.first,
+    // The ballots of another branch have replaced nothing.
+    const bool is_other_branch = world_.has_forked &&
+                                 std::ranges::none_of(input.pending,
+                                                      [&](const State& state) {
+                                                        return state.chain_hash == selection.source->chosen.chain_hash;
+                                                      }) &&
+                                 input.chosen.chain_hash != selection.source->chosen.chain_hash;
+    check_promise(!is_unchosen || is_other_branch || input.last_position.first <= selection.source->last_position.first,
                   "an entry is applied although a later ballot has replaced it in " + input.name);
   }
   for (const std::string& hash : world_.token_hashes)
@@ -175,13 +182,16 @@ pb::PositionReport Operator::collect_answers() {
   for (const DaemonId id : answering_ids_) {
     const Daemon& daemon = world_.daemons.at(id);
     pb::PositionReport::Answer answer;
-    *answer.mutable_position() =
-        feed::make_position({.epoch = daemon.cache.epoch, .hash = daemon.cache.hash, .records = daemon.cache.records});
+    *answer.mutable_position() = feed::make_position({.epoch = daemon.cache.epoch,
+                                                      .hash = daemon.cache.hash,
+                                                      .sections = kPublishedSections,
+                                                      .records = daemon.cache.records});
     if (daemon.high_water_mark > daemon.cache.epoch) {
       ++statistics_["answered with only a high-water mark"];
       answer.mutable_position()->set_epoch(daemon.high_water_mark);
-      answer.mutable_position()->clear_hash();
-      hashless_ids_.insert(id);
+      answer.mutable_position()->set_hash(daemon.mark_hash);
+      answer.mutable_position()->clear_sections();
+      if (daemon.mark_hash.empty()) hashless_ids_.insert(id);
     }
     answer.set_subscriber(std::to_string(id));
     answer.set_is_unknown(!world_.get_state().records.find_record(map::make_daemon_key(id)));
@@ -197,7 +207,7 @@ pb::PositionReport Operator::collect_answers() {
 bool Operator::try_prepare_repetition(const restore::Judgement& judgement) {
   // It has no limit of its own, so steps that form a cycle exceed kMaxAttemptCount.
   const bool takes_cache = restore::list_next_steps(judgement).front().command.find("--cache") != std::string::npos &&
-                           !judgement.conflicts.front().position().hash().empty() && world_.draw_chance(80);
+                           judgement.conflicts.front().position().sections() != 0 && world_.draw_chance(80);
   if (!takes_cache && !judgement.minimum_counters) return false;
   evidence_ = {};
   add_directory(world_.directories[environment_.member_id]);

@@ -20,7 +20,7 @@ class Operator {
   bool has_applied_unchosen_entry() const { return has_applied_unchosen_entry_; }
   const std::set<std::string>& get_seen_generations() const { return seen_generations_; }
   const std::set<DaemonId>& get_awaited_daemon_ids() const { return awaited_daemon_ids_; }
-  // The daemons that have answered with only a high-water mark.
+  // The daemons that have answered with a high-water mark that has no hash.
   const std::set<DaemonId>& get_hashless_ids() const { return hashless_ids_; }
 
  private:

@@ -29,6 +29,7 @@ replica::GenerationFacts make_facts(const Input& store) {
   facts.position.set_generation(facts.stamp.generation());
   facts.position.set_epoch(chosen.epoch);
   facts.position.set_hash(chosen.hash);
+  facts.position.set_sections(kPublishedSections);
   facts.installed_results = {chosen.command_index, chosen.epoch + (has_unsealed_writes(chosen) ? 1 : 0),
                              chosen.chain_hash};
   const State* previous = &chosen;

@@ -147,6 +147,7 @@ bool World::try_feed_daemon(Daemon& daemon) {
   daemon.epoch_hashes = {draw_chance(30) ? epoch_hashes_.lower_bound(state.epoch - 1) : epoch_hashes_.begin(),
                          epoch_hashes_.end()};
   daemon.high_water_mark = state.epoch;
+  daemon.mark_hash = draw_chance(50) ? state.hash : "";
   daemon.has_reliable_mark = true;
   return true;
 }

@@ -43,6 +43,7 @@ struct Daemon {
   State previous_cache{};
   std::map<uint64_t, std::string> epoch_hashes{};  // Of the epochs that its files still have.
   EpochNumber high_water_mark = 0;
+  std::string mark_hash{};  // Empty in a mark of release 0.6.
   bool has_reliable_mark = false;
   bool is_connected = true;
 };
