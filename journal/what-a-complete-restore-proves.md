@@ -43,4 +43,4 @@ Also a restore without any store, one on every member, and `--remove-keys` with 
 0.6 and of 0.5.
 
 Not tried: real `ssh` and systemd, and a large fleet. The simulation has no
-answers of release 0.5, damaged stores, `--ignore-newer-inputs` or `--remove-keys`.
+answers of release 0.5, damaged stores or `--remove-keys`.

@@ -35,9 +35,10 @@ CommandIndex find_last_user_result(const store::History& history) {
   for (uint64_t age = 1; age <= std::min(kMaxScannedBlockCount, range.end() - range.first()); ++age) {
     const std::string row = history.read_row(store::Series::kResults, range.end() - age);
     const auto block = store::parse_row<pb::ResultBlock>(std::string_view(row).substr(store::kNumberBytes));
-    for (auto result = block.results().rbegin(); result != block.results().rend(); ++result) {
-      if (!is_controller(result->principal())) return result->command_index();
-      command_index = result->command_index() - 1;
+    for (int index = block.results_size() - 1; index >= 0; --index) {
+      const pb::CommandResult& result = block.results(index);
+      if (!is_controller(result.principal())) return result.command_index();
+      command_index = result.command_index() - 1;
     }
   }
   return command_index;

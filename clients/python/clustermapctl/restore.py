@@ -1,8 +1,6 @@
 """Shows and ends the restoring state of a generation."""
 
-import base64
 import contextlib
-import hashlib
 import itertools
 import json
 import os
@@ -17,11 +15,10 @@ from clustermapctl import arguments as shared
 from clustermapctl import values, views
 from clustermapctl.operation import Argument, Invocation, Operation, UsageError
 from clustermapctl.output import format_fields, format_names, format_table, print_diagnostic
+from clustermapctl.record_commands import REMOVED_KEY, correct_agent_racks
 
 _POLL_INTERVAL_S = 0.25
 _BATCH_SIZE = 500
-# As in src/map/removed_key.h.
-_REMOVED_KEY = base64.b64encode(hashlib.sha256(b"clustermap: removed key").digest()).decode()
 
 Command = dict[str, Any]
 
@@ -74,21 +71,19 @@ def _list_key_changes(client: Client) -> Iterator[tuple[Command, Command]]:
         removal = {"type": "relay.remove", "name": relay["name"]}
         yield removal, {"type": "relay.add"} | select_fields(relay, "name address rack")
     daemons = list_items("/v1/daemons")
-    # `host.move` leaves the rack of an agent's record, and `agent.add` accepts only that of the host's daemons.
-    racks = {daemon["host"]: daemon["rack"] for daemon in daemons}
-    for agent in list_items("/v1/agents"):
+    agents = list_items("/v1/agents")
+    correct_agent_racks(agents, daemons)
+    for agent in agents:
         removal = {"type": "agent.remove", "host": agent["host"]}
-        if agent.get("rack"):
-            agent["rack"] = racks.get(agent["host"], agent["rack"])
         yield removal, {"type": "agent.add"} | select_fields(agent, "host public_key rack needs_session_proofs")
     for daemon in daemons:
-        if daemon["public_key"] not in (None, _REMOVED_KEY):
+        if daemon["public_key"] not in (None, REMOVED_KEY):
             removal = {"type": "daemon.set_key", "id": daemon["id"]}
             yield removal, removal | {"public_key": daemon["public_key"]}
     for item in list_items("/v1/clients"):
-        if item["public_keys"] != [_REMOVED_KEY]:
+        if item["public_keys"] != [REMOVED_KEY]:
             command = {"type": "client.set_keys", "name": item["name"]}
-            yield command | {"public_keys": [_REMOVED_KEY]}, command | {"public_keys": item["public_keys"]}
+            yield command | {"public_keys": [REMOVED_KEY]}, command | {"public_keys": item["public_keys"]}
 
 
 def _sync_parent_directory(path: str) -> None:

@@ -328,7 +328,7 @@ _HISTORY = [
     _define_read(
         "backup save", "Download a backup, and record its time for health", "/v1/backup",
         Argument("file", "a file, a directory, or - for standard output", is_field=False, metavar="FILE"),
-        make_integer("--keep", "then delete the directory's backups before the newest N with quorum", True, is_field=False),
+        make_integer("--keep", "then delete the backups before the newest N with quorum", True, is_field=False),
         run=backups.save_backup,
     ),
     _define_read(

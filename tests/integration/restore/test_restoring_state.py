@@ -186,3 +186,10 @@ def test_file_of_removed_keys_has_none_of_an_earlier_restore(cluster):
     restore_and_import_keys(cluster)
     assert list_values(cluster, "agents", "host") == ["kept"]
     assert "leaked" in (cluster.directory / "keys.jsonl.1").read_text()
+
+
+def test_undo_refuses_a_restore(cluster):
+    tool = Clustermapctl(cluster)
+    log_index = restore_cluster(cluster, "--file", save_backup(cluster, cluster.directory / "backup"))["log_index"]
+    assert "cluster.restore cannot be undone" in tool.run_command(f"undo {log_index} --yes", exit_code=2).stderr
+    assert list_values(cluster, "flags", "flag") == ["pause"]

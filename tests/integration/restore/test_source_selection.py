@@ -7,7 +7,9 @@ import pytest
 from harness.agents import Host, create_key_file
 from harness.clustermapctl import Clustermapctl
 from harness.replica_connection import create_daemons, list_daemon_ids
-from harness.restores import erase_member, finish_restore, reinstate_admin_token, restore_cluster, run_restore, save_backup
+from harness.restores import (
+    erase_member, finish_restore, reinstate_admin_token, restore_cluster, run_restore, save_backup,
+)
 from harness.tokens import create_token
 from integration.restore.support import FENCE, copy_directory, create_pool, list_items, list_values, write_cache
 
