@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,7 +15,8 @@ import (
 	"time"
 )
 
-// DefaultTimeout is how long a request is retried if its context has no deadline.
+// DefaultTimeout is how long a request is retried if its context has no deadline. It restarts whenever a part of a
+// response arrives.
 const DefaultTimeout = 15 * time.Second
 
 var (
@@ -24,6 +26,25 @@ var (
 
 // Command is one of the generated command types, such as ClientAssign or Batch.
 type Command interface{ isCommand() }
+
+// RawCommand is the JSON of a command that a member has planned. It is submitted unchanged.
+type RawCommand struct{ json.RawMessage }
+
+func (RawCommand) isCommand() {}
+
+// Commands is a list of commands. Each element of a response is a RawCommand.
+type Commands []Command
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (commands *Commands) UnmarshalJSON(data []byte) error {
+	var elements []json.RawMessage
+	err := json.Unmarshal(data, &elements)
+	*commands = make(Commands, len(elements))
+	for index, element := range elements {
+		(*commands)[index] = RawCommand{element}
+	}
+	return err
+}
 
 // Client sends requests to the members of one cluster. It is safe for concurrent use.
 type Client struct {

@@ -141,3 +141,31 @@ func TestClusterWritesAndWatchUnderFaults(t *testing.T) {
 	requireEqual(t, <-watchResult, errDone)
 	requireEqual(t, watchedEpochs, appliedEpochs)
 }
+
+func TestClusterListNamesPoolsAsOneEpochDoes(t *testing.T) {
+	client, ctx := openClient(t)
+	applyCommand := func(command Command) int64 {
+		result, err := client.SubmitCommand(ctx, command, "")
+		requireSuccess(t, err)
+		return *result.Epoch
+	}
+	createPool := func(name string) int64 {
+		return applyCommand(PoolCreate{Name: name, PGCount: 1, Size: Pointer[int64](3)})
+	}
+	createPool("deleted")
+	firstEpoch := createPool("old")
+	renameEpoch := applyCommand(PoolUpdate{Name: "old", NewName: Pointer("new")})
+	createPool("old")
+	lastEpoch := applyCommand(PoolDelete{Name: "deleted", Confirm: "deleted"})
+	applyCommand(PoolUpdate{Name: "new", NewName: Pointer("later")})
+
+	list := Update[ClientItem]{Epoch: lastEpoch, Items: map[string]*ClientItem{
+		"first": {Pools: map[string]Access{"old": AccessRw, "deleted": AccessR}},
+		"last":  {Pools: map[string]Access{"old": AccessRw}},
+	}}
+	watch := collectionWatch[ClientItem]{Collection: SelectClients(""), client: client}
+	watch.itemEpochs = map[string]int64{"first": firstEpoch, "last": renameEpoch + 1}
+	requireSuccess(t, watch.updatePoolNames(ctx, list, firstEpoch))
+	requireEqual(t, list.Items["first"].Pools, map[string]Access{"new": AccessRw, "#1": AccessR})
+	requireEqual(t, list.Items["last"].Pools, map[string]Access{"old": AccessRw})
+}

@@ -1,14 +1,16 @@
 package clustermap
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // defaultBarrierTimeout is the gateway's default for timeout_ms.
@@ -28,29 +30,52 @@ func encodeCommand(name string, fields any) ([]byte, error) {
 	return fmt.Appendf(nil, `{"type":%q,%s`, name, data[1:]), nil
 }
 
-// encodeQuery converts the JSON fields of the struct query. A list becomes a repeated parameter.
-func encodeQuery(query any) (url.Values, error) {
-	data, err := json.Marshal(query)
-	if err != nil {
-		return nil, err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	var fields map[string]any
-	if err := decoder.Decode(&fields); err != nil {
-		return nil, err
-	}
-	values := url.Values{}
-	for name, value := range fields {
-		elements, isList := value.([]any)
-		if !isList {
-			elements = []any{value}
-		}
-		for _, element := range elements {
-			values.Add(name, fmt.Sprint(element))
+// encodeQuery converts the JSON fields of the struct query. A list becomes a repeated parameter. A string keeps its
+// bytes, because an object's name need not be UTF-8.
+func encodeQuery(query any) url.Values {
+	values, fields := url.Values{}, reflect.Indirect(reflect.ValueOf(query))
+	for index := 0; index < fields.NumField(); index++ {
+		name, _, _ := strings.Cut(fields.Type().Field(index).Tag.Get("json"), ",")
+		switch field := reflect.Indirect(fields.Field(index)); field.Kind() {
+		case reflect.Invalid:
+		case reflect.Slice:
+			for elementIndex := 0; elementIndex < field.Len(); elementIndex++ {
+				values.Add(name, fmt.Sprint(field.Index(elementIndex)))
+			}
+		case reflect.Float64:
+			values.Add(name, strconv.FormatFloat(field.Float(), 'f', -1, 64))
+		default:
+			values.Add(name, fmt.Sprint(field))
 		}
 	}
-	return values, nil
+	return values
+}
+
+// validateStrings fails for a string in value that is not UTF-8, which json.Marshal would silently alter.
+func validateStrings(value reflect.Value) (err error) {
+	switch value.Kind() {
+	case reflect.String:
+		if !utf8.ValidString(value.String()) {
+			return fmt.Errorf("the string %q in the request's body is not UTF-8", value.String())
+		}
+	case reflect.Pointer, reflect.Interface:
+		return validateStrings(value.Elem())
+	case reflect.Struct:
+		for index := 0; index < value.NumField() && err == nil; index++ {
+			err = validateStrings(value.Field(index))
+		}
+	case reflect.Slice:
+		for index := 0; index < value.Len() && err == nil; index++ {
+			err = validateStrings(value.Index(index))
+		}
+	case reflect.Map:
+		for entry := value.MapRange(); err == nil && entry.Next(); {
+			if err = validateStrings(entry.Key()); err == nil {
+				err = validateStrings(entry.Value())
+			}
+		}
+	}
+	return err
 }
 
 func decodeJSON[Value any](data []byte) (*Value, error) {
@@ -62,7 +87,14 @@ func decodeJSON[Value any](data []byte) (*Value, error) {
 }
 
 func exchangeJSON[Value any](ctx context.Context, client *Client, request *request, body any) (_ *Value, err error) {
+	// A member ignores a trailing slash, so an empty name would reach the route of the list.
+	if path, _, _ := strings.Cut(request.target, "?"); strings.Contains(path+"/", "//") {
+		return nil, fmt.Errorf("the name or id in the path %q is empty", path)
+	}
 	if body != nil {
+		if err := validateStrings(reflect.ValueOf(body)); err != nil {
+			return nil, err
+		}
 		if request.body, err = json.Marshal(body); err != nil {
 			return nil, err
 		}
@@ -75,10 +107,11 @@ func exchangeJSON[Value any](ctx context.Context, client *Client, request *reque
 }
 
 func readJSON[Value any](ctx context.Context, client *Client, path string, query any) (*Value, error) {
-	values, err := encodeQuery(query)
-	if err != nil {
-		return nil, err
-	}
+	return exchangeJSON[Value](ctx, client, makeReadRequest(path, query), nil)
+}
+
+func makeReadRequest(path string, query any) *request {
+	values := encodeQuery(query)
 	request := &request{method: http.MethodGet, target: path}
 	if len(values) > 0 {
 		request.target += "?" + values.Encode()
@@ -88,7 +121,7 @@ func readJSON[Value any](ctx context.Context, client *Client, path string, query
 	} else if path == "/v1/barrier" {
 		request.wait = defaultBarrierTimeout
 	}
-	return exchangeJSON[Value](ctx, client, request, nil)
+	return request
 }
 
 func writeJSON[Value any](

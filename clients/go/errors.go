@@ -19,7 +19,7 @@ var (
 	ErrUnknownOutcome = errors.New("unknown outcome")
 	// ErrNotFound: the record, epoch or result to read does not exist, or is no longer retained.
 	ErrNotFound = errors.New("not found")
-	// ErrBarrierTimeout: the daemons do not enforce the epoch yet. Body is a Barrier.
+	// ErrBarrierTimeout: the daemons are not known to enforce the epoch yet. With the Code "barrier_timeout", Body is a Barrier.
 	ErrBarrierTimeout = errors.New("barrier timeout")
 )
 

@@ -2,6 +2,8 @@ package clustermap
 
 import (
 	"context"
+	"errors"
+	"net"
 	"net/http"
 	"sort"
 	"strings"
@@ -31,6 +33,8 @@ type failover struct {
 	outcomes     chan attemptOutcome
 	openAttempts map[*member]bool
 	causes       map[*member]string
+	// busyMembers have last answered that they are overloaded or too slow.
+	busyMembers map[*member]bool
 
 	// conclusion is a response that no further attempt would improve.
 	conclusion *response
@@ -43,9 +47,10 @@ type failover struct {
 
 // sendRequest returns the body of an HTTP 200, or a RequestError.
 func (client *Client) sendRequest(ctx context.Context, request *request) ([]byte, error) {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+	callerContext := ctx
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline || request.hasDefaultTimeout {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout+request.wait)
+		ctx, cancel = request.withIdleTimeout(ctx, DefaultTimeout+request.wait)
 		defer cancel()
 	}
 	attemptContext, cancelAttempts := context.WithCancel(ctx)
@@ -56,19 +61,15 @@ func (client *Client) sendRequest(ctx context.Context, request *request) ([]byte
 		outcomes:     make(chan attemptOutcome, len(client.members)),
 		openAttempts: map[*member]bool{},
 		causes:       map[*member]string{},
+		busyMembers:  map[*member]bool{},
 	}
 	failover.tryMembers(attemptContext)
-	// A member that only seemed silent may still have a better response than the fallback.
-	fallbackContext, endFallbackWait := context.WithTimeout(ctx, responseTimeout)
-	defer endFallbackWait()
-	for member := range failover.openAttempts {
-		if failover.fallback != nil {
-			failover.receiveOutcomes(fallbackContext, member)
-		}
-	}
 	// Only a recorded result makes the open attempts of a write irrelevant.
 	for request.requestID != "" && len(failover.openAttempts) > 0 && !isRecorded(failover.conclusion) {
 		failover.recordOutcome(<-failover.outcomes)
+	}
+	if ctx.Err() != nil && callerContext.Err() == nil {
+		return failover.makeResult(context.DeadlineExceeded)
 	}
 	return failover.makeResult(ctx.Err())
 }
@@ -78,36 +79,47 @@ func isRecorded(response *response) bool {
 }
 
 func (failover *failover) tryMembers(ctx context.Context) {
+	members := failover.client.orderMembers(failover.request.requestID != "")
+	waitContext, hasFallbackWait := ctx, false
 	for delay := initialRetryDelay; ; delay *= 2 {
-		for _, member := range failover.client.orderMembers(failover.request.requestID != "") {
-			if failover.conclusion != nil || ctx.Err() != nil {
+		for _, member := range members {
+			if failover.conclusion != nil || waitContext.Err() != nil {
 				return
 			}
-			if !failover.openAttempts[member] {
-				failover.runAttempt(ctx, member)
+			if !failover.openAttempts[member] && (!hasFallbackWait || failover.busyMembers[member]) {
+				failover.runAttempt(ctx, waitContext, member)
 			}
 		}
-		if failover.fallback != nil || (!failover.isRetryable && len(failover.openAttempts) == 0) {
+		// A member that is busy, or only seemed silent, may still have a better response than the fallback.
+		if failover.fallback != nil && !hasFallbackWait {
+			var endFallbackWait context.CancelFunc
+			waitContext, endFallbackWait = failover.request.withIdleTimeout(ctx, responseTimeout)
+			defer endFallbackWait()
+			hasFallbackWait = true
+		}
+		isRetryable := len(failover.busyMembers) > 0 || (failover.isRetryable && !hasFallbackWait)
+		if !isRetryable && len(failover.openAttempts) == 0 {
 			return
 		}
 		if delay > maxRetryDelay {
 			delay = maxRetryDelay
 		}
-		delayContext, cancel := context.WithTimeout(ctx, delay)
+		delayContext, cancel := context.WithTimeout(waitContext, delay)
 		failover.receiveOutcomes(delayContext, nil)
 		cancel()
+		members = failover.client.orderMembers(failover.request.requestID != "")
 	}
 }
 
-// runAttempt returns once the attempt has ended, member is silent, or another attempt is conclusive.
-func (failover *failover) runAttempt(ctx context.Context, member *member) {
+// runAttempt returns once the attempt has ended, member is silent, another attempt is conclusive, or waitContext ends.
+func (failover *failover) runAttempt(ctx, waitContext context.Context, member *member) {
 	failover.openAttempts[member] = true
 	failover.causes[member] = "timeout waiting for the response"
 	go func() {
 		response, mayBeSent, err := member.sendRequest(ctx, failover.request)
 		failover.outcomes <- attemptOutcome{member, response, mayBeSent, err}
 	}()
-	waitContext, endWait := context.WithTimeout(ctx, responseTimeout+failover.request.wait)
+	waitContext, endWait := failover.request.withIdleTimeout(waitContext, responseTimeout+failover.request.wait)
 	defer endWait()
 	go func() {
 		if member.waitForSilence(waitContext) {
@@ -134,11 +146,12 @@ func (failover *failover) receiveOutcomes(ctx context.Context, awaited *member) 
 
 func (failover *failover) recordOutcome(outcome attemptOutcome) {
 	delete(failover.openAttempts, outcome.member)
+	delete(failover.busyMembers, outcome.member)
 	isWrite, response := failover.request.requestID != "", outcome.response
 	if outcome.err != nil {
 		failover.causes[outcome.member] = outcome.err.Error()
 		failover.mayBeCommitted = failover.mayBeCommitted || (isWrite && outcome.mayBeSent)
-		failover.isRetryable = failover.isRetryable || outcome.mayBeSent
+		failover.isRetryable = failover.isRetryable || outcome.mayBeSent || isDialError(outcome.err)
 		return
 	}
 	if isWrite && !isRecorded(response) && response.Status != "refused" && response.httpStatus >= 500 {
@@ -148,6 +161,9 @@ func (failover *failover) recordOutcome(outcome attemptOutcome) {
 	case isRetryable(response):
 		failover.causes[outcome.member] = response.Error.Message
 		failover.lastFailure, failover.isRetryable = response, true
+		if response.httpStatus != http.StatusServiceUnavailable {
+			failover.busyMembers[outcome.member] = true
+		}
 	case !isWrite && (response.Stale || response.httpStatus == http.StatusGone):
 		if failover.fallback == nil || isBetterFallback(response, failover.fallback) {
 			failover.fallback = response
@@ -156,6 +172,12 @@ func (failover *failover) recordOutcome(outcome attemptOutcome) {
 		failover.conclusion = response
 		failover.client.recordResponse(outcome.member)
 	}
+}
+
+// isDialError is true while a member restarts. A refused certificate, in contrast, stays refused.
+func isDialError(err error) bool {
+	var operationError *net.OpError
+	return errors.As(err, &operationError) && operationError.Op == "dial"
 }
 
 func isRetryable(response *response) bool {

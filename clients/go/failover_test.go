@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 const (
@@ -147,4 +148,60 @@ func TestDeniedKeyIsRefusedOnAnOpenConnectionToo(t *testing.T) {
 	requireSuccess(t, os.WriteFile(filepath.Join(cluster.directory, "denied_keys.txt"), []byte(text), 0o600))
 	_, err = cluster.SubmitCommand(cluster.ctx, sampleCommand, "id")
 	requireEqual(t, strings.Contains(requireClass(t, err, ErrUnavailable).Message, "denied_keys.txt"), true)
+}
+
+func TestReadPrefersABusyMemberToAStaleOne(t *testing.T) {
+	var readCount atomic.Int64
+	cluster := startMockCluster(t, makeHandler(200, `{"epoch":1,"stale":true}`), func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/livez" && readCount.Add(1) <= 2 {
+			makeHandler(429, `{"error":{"code":"overloaded","message":""}}`)(writer, request)
+		} else {
+			makeHandler(200, `{"epoch":2}`)(writer, request)
+		}
+	})
+	response, err := cluster.ListFlags(cluster.ctx, ListFlagsQuery{})
+	requireSuccess(t, err)
+	requireEqual(t, response.Epoch, 2)
+}
+
+func TestArrivingResponseOutlastsTheIdleTimeout(t *testing.T) {
+	var readCount atomic.Int64
+	sendSlowly := func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/livez" {
+			makeHandler(200, "{}")(writer, request)
+			return
+		}
+		readCount.Add(1)
+		for end := time.Now().Add(DefaultTimeout + time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+			_, _ = io.WriteString(writer, " ")
+			writer.(http.Flusher).Flush()
+		}
+		_, _ = io.WriteString(writer, `{"epoch":2}`)
+	}
+	cluster := startMockCluster(t, sendSlowly)
+	page, err := readUntilAvailable[recordPage](cluster.ctx, cluster.Client, "/v1/clients", ListClientsQuery{})
+	requireSuccess(t, err)
+	requireEqual(t, []int64{page.Epoch, readCount.Load()}, []int64{2, 1})
+}
+
+func TestRefusedConnectionsAreRetriedUntilTheDeadline(t *testing.T) {
+	cluster := startMockCluster(t, makeHandler(200, appliedBody))
+	cluster.servers[0].Close()
+	ctx, cancel := context.WithTimeout(cluster.ctx, 300*time.Millisecond)
+	defer cancel()
+	_, err := cluster.SubmitCommand(ctx, sampleCommand, "id")
+	requireEqual(t, errors.Is(requireClass(t, err, ErrUnavailable), context.DeadlineExceeded), true)
+}
+
+func TestAppliedHandoverFailsOnlyAsABarrier(t *testing.T) {
+	cluster := startMockCluster(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			makeHandler(200, appliedBody)(writer, request)
+		} else {
+			makeHandler(401, `{"error":{"code":"unauthorized","message":""}}`)(writer, request)
+		}
+	})
+	_, err := cluster.HandOverNamespace(cluster.ctx, Handover{Pool: "p", Namespace: "n", NewClient: "vm"}, "")
+	requireEqual(t, requireClass(t, err, ErrBarrierTimeout).RequestID, "id")
+	requireEqual(t, errors.Is(err, ErrRefused), false)
 }

@@ -29,6 +29,41 @@ type request struct {
 	requestID string
 	// wait is how long the member may hold the request.
 	wait time.Duration
+	// hasDefaultTimeout makes DefaultTimeout apply even if the context has a deadline.
+	hasDefaultTimeout bool
+	// progressTime is when a part of an incomplete response last arrived.
+	progressTime atomic.Pointer[time.Time]
+}
+
+// withIdleTimeout returns a context that ends once no part of a response to request has arrived for timeout.
+func (request *request) withIdleTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for delay := timeout; delay > 0 && sleep(ctx, delay); {
+			delay = 0
+			if progressTime := request.progressTime.Load(); progressTime != nil {
+				delay = timeout - time.Since(*progressTime)
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// progressReader counts each part of the body of an HTTP 200 but the last as progress of the request and the member.
+type progressReader struct {
+	io.Reader
+	member  *member
+	request *request
+}
+
+func (reader progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := reader.Reader.Read(buffer)
+	if err == nil {
+		reader.request.progressTime.Store(Pointer(time.Now()))
+		reader.member.responseCount.Add(1)
+	}
+	return byteCount, err
 }
 
 // response has the fields that decide whether another member is tried.
@@ -104,7 +139,11 @@ func (member *member) sendRequest(ctx context.Context, request *request) (_ *res
 	}
 	defer httpResponse.Body.Close()
 	response := &response{httpStatus: httpResponse.StatusCode}
-	if response.body, err = io.ReadAll(httpResponse.Body); err != nil {
+	var body io.Reader = httpResponse.Body
+	if response.httpStatus == http.StatusOK {
+		body = progressReader{body, member, request}
+	}
+	if response.body, err = io.ReadAll(body); err != nil {
 		return nil, true, err
 	}
 	err = json.Unmarshal(response.body, response)

@@ -218,7 +218,7 @@ type BalancePlan struct {
 	BlockedPinCount *int64         `json:"blocked_pin_count,omitempty"`
 	StepMoveCount   int64          `json:"step_move_count"`
 	StepMovement    []PoolMovement `json:"step_movement"`
-	Commands        []Command      `json:"commands"`
+	Commands        Commands       `json:"commands"`
 }
 
 type Barrier struct {
@@ -237,8 +237,8 @@ type Barrier struct {
 }
 
 type Batch struct {
-	Commands []Command `json:"commands"`
-	Force    *bool     `json:"force,omitempty"`
+	Commands Commands `json:"commands"`
+	Force    *bool    `json:"force,omitempty"`
 	// For `undo`: reject the batch unless its dry run would return this `changes_hash`. Such a batch deletes no pool
 	// once a daemon has booted.
 	IfChangesHash *int64 `json:"if_changes_hash,omitempty"`
@@ -255,7 +255,7 @@ func (Batch) isCommand() {}
 func (command Batch) MarshalJSON() ([]byte, error) {
 	type fields Batch
 	if command.Commands == nil {
-		command.Commands = []Command{}
+		command.Commands = Commands{}
 	}
 	return encodeCommand("batch", fields(command))
 }
@@ -2696,7 +2696,7 @@ type ReweightPlan struct {
 	// The PGs cannot become clean before this step.
 	IsRepair bool      `json:"is_repair"`
 	Overflow *Overflow `json:"overflow,omitempty"`
-	Commands []Command `json:"commands"`
+	Commands Commands  `json:"commands"`
 }
 
 type Role string

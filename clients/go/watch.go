@@ -19,8 +19,8 @@ const (
 // its changes. It outlasts outages. It returns the error of ctx or of handleEpoch, ErrNotFound if the next epoch is
 // trimmed, or ErrRefused.
 func (client *Client) WatchEpochs(ctx context.Context, query ListEpochsQuery, handleEpoch func(Epoch) error) error {
-	if query.Since == nil {
-		return errors.New("WatchEpochs needs query.Since")
+	if query.Since == nil || query.Cursor != nil {
+		return errors.New("WatchEpochs needs query.Since, and takes no query.Cursor")
 	}
 	for {
 		epochs, err := client.pollEpochs(ctx, &query)
@@ -54,10 +54,10 @@ func (client *Client) pollEpochs(ctx context.Context, query *ListEpochsQuery) ([
 
 func readUntilAvailable[Value any](ctx context.Context, client *Client, path string, query any) (*Value, error) {
 	for {
-		// With a deadline of its own, an attempt that hangs on every member is started again.
-		requestContext, cancel := context.WithTimeout(ctx, DefaultTimeout)
-		value, err := readJSON[Value](requestContext, client, path, query)
-		cancel()
+		// With a timeout of its own, an attempt that hangs on every member is started again.
+		request := makeReadRequest(path, query)
+		request.hasDefaultTimeout = true
+		value, err := exchangeJSON[Value](ctx, client, request, nil)
 		if !errors.Is(err, ErrUnavailable) {
 			return value, err
 		}
@@ -72,11 +72,13 @@ type Collection[Item any] struct {
 	path, kind string
 	prefix     *string
 	getName    func(Item) string
+	// renamePools is nil if an item names no pool. newNames is keyed by the old name.
+	renamePools func(item *Item, newNames map[string]string)
 }
 
 // SelectClients selects the clients whose names start with prefix.
 func SelectClients(prefix string) Collection[ClientItem] {
-	collection := Collection[ClientItem]{"/v1/clients", "client", nil, func(item ClientItem) string { return item.Name }}
+	collection := Collection[ClientItem]{"/v1/clients", "client", nil, func(item ClientItem) string { return item.Name }, renameClientPools}
 	if prefix != "" {
 		collection.prefix = &prefix
 	}
@@ -85,7 +87,7 @@ func SelectClients(prefix string) Collection[ClientItem] {
 
 // SelectDaemons selects all daemons. The name of each is its decimal id.
 func SelectDaemons() Collection[Daemon] {
-	return Collection[Daemon]{"/v1/daemons", "daemon", nil, func(item Daemon) string { return fmt.Sprint(item.ID) }}
+	return Collection[Daemon]{"/v1/daemons", "daemon", nil, func(item Daemon) string { return fmt.Sprint(item.ID) }, nil}
 }
 
 // Update brings a copy of a collection to Epoch.
@@ -132,6 +134,8 @@ type collectionWatch[Item any] struct {
 	client *Client
 	// query.Since is nil until the collection is listed.
 	query ListEpochsQuery
+	// itemEpochs has the epoch as of which each item of the list names pools, until the list is delivered.
+	itemEpochs map[string]int64
 }
 
 func (watch *collectionWatch[Item]) readUpdates(ctx context.Context) ([]Update[Item], error) {
@@ -144,6 +148,7 @@ func (watch *collectionWatch[Item]) readUpdates(ctx context.Context) ([]Update[I
 	}
 	// Each page has its own epoch, so the changes from the first page's to the last page's make the list consistent.
 	var laterUpdates []Update[Item]
+	firstEpoch := *watch.query.Since - 1
 	for *watch.query.Since <= list.Epoch {
 		updates, err := watch.pollUpdates(ctx)
 		if err != nil {
@@ -155,18 +160,24 @@ func (watch *collectionWatch[Item]) readUpdates(ctx context.Context) ([]Update[I
 				continue
 			}
 			for name, item := range update.Items {
+				watch.itemEpochs[name] = update.Epoch
 				if list.Items[name] = item; item == nil {
 					delete(list.Items, name)
 				}
 			}
 		}
 	}
+	if err := watch.updatePoolNames(ctx, list, firstEpoch); err != nil {
+		return nil, err
+	}
+	watch.itemEpochs = nil
 	return append([]Update[Item]{list}, laterUpdates...), nil
 }
 
 // listItems returns the epoch of the last page, and starts the query after that of the first.
 func (watch *collectionWatch[Item]) listItems(ctx context.Context) (Update[Item], error) {
 	list := Update[Item]{IsComplete: true, Items: map[string]*Item{}}
+	watch.itemEpochs = map[string]int64{}
 	// Linearizable, so that no page precedes an earlier page or a delivered update.
 	query := ListClientsQuery{Prefix: watch.prefix, Limit: Pointer[int64](recordPageSize), Consistency: Pointer("linearizable")}
 	for {
@@ -182,7 +193,8 @@ func (watch *collectionWatch[Item]) listItems(ctx context.Context) (Update[Item]
 			if err != nil {
 				return list, err
 			}
-			list.Items[watch.getName(*item)] = item
+			name := watch.getName(*item)
+			list.Items[name], watch.itemEpochs[name] = item, page.Epoch
 		}
 		if list.Epoch, query.Cursor = page.Epoch, page.NextCursor; query.Cursor == nil {
 			return list, nil

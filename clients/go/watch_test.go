@@ -25,6 +25,7 @@ func TestListIsConsistentAndIsRepeatedAfterTrimming(t *testing.T) {
 			formatChange("vm-c", 11) + `]}]}`},
 		{"since", "12", 200, `{"next_cursor":"20","items":[{"epoch":12,"changes":[` + formatChange("vm-c", 12) +
 			`]},{"epoch":13,"changes":[` + formatChange("vm-b", 0) + `]}]}`},
+		{"kind", "pool", 200, `{"next_cursor":"20","items":[]}`},
 		{"since", "20", 410, `{"error":{"code":"trimmed","message":""}}`},
 		{"cursor", "", 200, `{"epoch":90,"next_cursor":null,"items":[]}`},
 	}

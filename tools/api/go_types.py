@@ -64,7 +64,8 @@ class _Writer:
             text = self.format_type(alternatives[0], name)
             return _make_nullable(text) if alternatives[-1].get("type") == "null" else text
         if kinds == "array":
-            return "[]" + self.format_type(schema["items"], name + "Element")
+            element = self.format_type(schema["items"], name + "Element")
+            return "Commands" if element == "Command" else "[]" + element
         if kinds == "object":
             values = schema.get("additionalProperties")
             return "map[string]" + self.format_type(values, name + "Value") if values else "json.RawMessage"
@@ -81,7 +82,7 @@ class _Writer:
                 continue
             field = _export_name(key)
             text = self.format_type(value, name + field)
-            is_collection = text.startswith(("[]", "map["))
+            is_collection = text.startswith(("[]", "map[")) or text == "Commands"
             if key not in required_keys:
                 # In a command, an empty collection differs from an omitted one.
                 text = "*" + text if command_name and is_collection else _make_nullable(text)

@@ -9,7 +9,7 @@ from typing import Any, Self
 from urllib.parse import quote, unquote, urlencode
 
 from clustermap.config import ClientConfig, FilePath, load_config, load_token, parse_address
-from clustermap.errors import ConfigError, RequestError, UnknownOutcomeError
+from clustermap.errors import ConfigError, RefusedError, RequestError, UnknownOutcomeError
 from clustermap.failover import Failover
 from clustermap.gateway_connection import Gateway, Request
 from clustermap.member_choice import MemberChoice
@@ -147,6 +147,8 @@ class Transport:
 
     def read_json(self, path: str, parameters: Parameters | None = None, wait_s: float = 0) -> Any:
         """Omits the parameters whose value is None, and repeats one for each element of a list."""
+        if path.endswith("/"):  # A member ignores that slash, so the request would reach the route of the list.
+            raise RefusedError({"error": {"code": "invalid_argument", "message": f"the name after {path} is empty"}})
         queried_id = unquote(path.removeprefix(_RESULT_PATH_PREFIX)) if path.startswith(_RESULT_PATH_PREFIX) else None
         target = self.make_read_target(path, parameters)
         return self.send_request(Request("GET", target, wait_s=wait_s, queried_request_id=queried_id))

@@ -52,6 +52,10 @@ def test_retried_allocation_returns_the_same_snapshot_id(start_go_test):
     assert_passes(start_go_test("TestClusterSnapshots"))
 
 
+def test_list_names_pools_as_one_epoch_does(start_go_test):
+    assert_passes(start_go_test("TestClusterListNamesPoolsAsOneEpochDoes"))
+
+
 def test_writes_apply_once_and_are_watched_once_while_leaders_fail(cluster, start_go_test):
     process = start_go_test("TestClusterWritesAndWatchUnderFaults")
 

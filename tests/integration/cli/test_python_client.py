@@ -89,6 +89,12 @@ def test_failures_raise_distinct_exceptions(client):
     assert json.loads(fault["body"]) == make_poison("throw", "apply")
 
 
+def test_empty_name_is_not_sent(client):
+    for read_item in (client.get_client, client.get_result):
+        with pytest.raises(RefusedError, match="is empty"):
+            read_item("")
+
+
 def test_threads_share_a_client(client):
     def create_pool(name):
         return client.submit_command({"type": "pool.create", "name": name, "pg_count": 1, "size": 2}, name)
