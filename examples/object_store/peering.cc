@@ -10,6 +10,15 @@ namespace {
 // A copy that lacks more objects is backfilled while other daemons serve the PG.
 constexpr size_t kMaxRecoveredObjectCount = 8;
 
+// Whether the daemon's data since `first_epoch` that the disk of `copy` lacks is lost. A declaration names one disk, so
+// one that is not lost may have preceded the lost ones. The caller checks the tombstone for any between those.
+bool are_other_disks_lost(const ClusterMap& map, DaemonId id, const CopyInfo& copy, Epoch first_epoch) {
+  return map.is_daemon_lost(id, first_epoch) ||
+         (copy.created_epoch <= first_epoch && std::ranges::all_of(copy.absences, [&](const auto& absence) {
+            return absence.second <= first_epoch || map.is_daemon_lost(id, absence.second - 1);
+          }));
+}
+
 }  // namespace
 
 std::vector<std::string> list_differences(const Manifest& left, const Manifest& right) {
@@ -281,7 +290,7 @@ std::map<DaemonId, bool> Peering::list_missing_daemons(Epoch first_epoch, const 
     // A daemon that was created again after a restore records an absence, because its record names no process.
     const bool is_new = (!first_daemon || first_daemon->up_from_epoch == 0) && !has_replaced_disk;
     if (!is_new && !has_answered_throughout(daemon.id, first_epoch))
-      add_daemon(daemon.id, map.is_daemon_lost(daemon.id, first_epoch));
+      add_daemon(daemon.id, are_other_disks_lost(map, daemon.id, copy->second, first_epoch));
   }
   return is_lost_by_id;
 }

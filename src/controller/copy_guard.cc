@@ -81,12 +81,11 @@ class CopyGuard {
         context_(context),
         result_records_(make_result_records(analyzer.get_records(), query.writes())) {
     selected_ids_.insert(query.destroyed_ids().begin(), query.destroyed_ids().end());
+    selected_ids_.insert(query.maintained_ids().begin(), query.maintained_ids().end());
     // Stopping a daemon that is down changes nothing.
-    for (const auto* ids : {&query.stopped_ids(), &query.maintained_ids()}) {
-      for (const DaemonId id : *ids) {
-        if (const fb::Daemon* daemon = analyzer.find_daemon(id); daemon != nullptr && daemon->up())
-          selected_ids_.insert(id);
-      }
+    for (const DaemonId id : query.stopped_ids()) {
+      if (const fb::Daemon* daemon = analyzer.find_daemon(id); daemon != nullptr && daemon->up())
+        selected_ids_.insert(id);
     }
     for (const DaemonId id : selected_ids_) filter_.add_daemon(id);
   }
@@ -166,16 +165,17 @@ class CopyGuard {
   }
 
   // No PG that has enough daemons to serve may lack them afterwards.
-  void check_raised_min_sizes() {
+  void check_serving_pgs() {
     for (const auto& [pool, result_pool, placements] : list_pools()) {
-      if (result_pool.min_size() <= pool.min_size ||
-          std::ranges::count(query_.min_size_pool_ids(), result_pool.id()) == 0)
-        continue;
+      if (std::ranges::count(query_.min_size_pool_ids(), result_pool.id()) == 0) continue;
+      const bool is_raised = result_pool.min_size() > pool.min_size;
       for (uint32_t pg = 0; pg < result_pool.pg_count(); ++pg) {
-        const uint32_t parent_pg = map::compute_ancestor_pg(pg, pool.record->pg_count());
-        if (count_daemons(placements.get_placement(parent_pg).get_acting()) < pool.min_size) continue;
-        if (!try_count_copies(list_result_acting(result_pool, pg), result_pool.min_size()))
-          raised_min_size_.add_pg(*pool.record, pg);
+        const map::Placement placement =
+            placements.get_placement(map::compute_ancestor_pg(pg, pool.record->pg_count()));
+        if (count_daemons(placement.get_acting()) < pool.min_size) continue;
+        const map::DaemonList acting = list_result_acting(result_pool, pg);
+        if ((is_raised || acting != placement.get_acting()) && !try_count_copies(acting, result_pool.min_size()))
+          (is_raised ? raised_min_size_ : unavailable_targets_).add_pg(*pool.record, pg);
       }
     }
   }
@@ -214,7 +214,8 @@ class CopyGuard {
 
   std::vector<std::string> list_risks() const {
     std::vector<std::string> risks;
-    for (const Risk& risk : {below_min_size_, raised_min_size_, last_copy_, inactive_, unreported_, outdated_}) {
+    for (const Risk& risk :
+         {below_min_size_, raised_min_size_, unavailable_targets_, last_copy_, inactive_, unreported_, outdated_}) {
       if (risk.pg_count == 0) continue;
       const std::string others = risk.pg_count == 1 ? "" : fmt::format(" and {} more", risk.pg_count - 1);
       risks.push_back(fmt::format("{}{}: {}", risk.example, others, risk.description));
@@ -415,6 +416,7 @@ class CopyGuard {
   Risk inactive_{"not active"};
   Risk below_min_size_{"fewer than min_size complete copies on the other daemons"};
   Risk raised_min_size_{"fewer daemons are up than the new min_size, which would stop its I/O"};
+  Risk unavailable_targets_{"fewer than min_size of its new daemons are up and outside a maintenance"};
   Risk last_copy_{"too few of its other daemons are up to read it, and no status report shows that it has moved"};
 };
 
@@ -436,7 +438,7 @@ std::optional<pb::ControllerAnswer> check_copies(PgAnalyzer& analyzer, const pb:
     if (!uses_reports && !query.destroyed_ids().empty()) check.check_last_copies();
   }
   if (query.release_epoch() != 0) check.check_release();
-  check.check_raised_min_sizes();
+  check.check_serving_pgs();
   check.write_answer(answer);
   if (!query.needs_evidence()) return answer;
   // A command that passed without reports is valid until the map records one, and must not follow this one.

@@ -19,6 +19,24 @@ EpochNumber find_disk_epoch(const fb::DaemonT& disk, uint64_t end_epoch, uint64_
 
 }  // namespace
 
+void add_retired_disk(fb::TombstoneT& tombstone, const fb::DaemonT& daemon, EpochNumber epoch, bool is_removal) {
+  auto& disks = tombstone.disks;
+  if (disks.size() >= kMaxRetiredDiskCount) {
+    const auto lost_disk = std::ranges::find_if(
+        disks, [&](const auto& disk) { return is_disk_lost(*disk->daemon, tombstone.lost_epoch); });
+    if (lost_disk == disks.end()) {
+      fb::DaemonT& next = *disks[1]->daemon;
+      next.earlier_ranges.clear();
+      next.attached_epoch = next.disk_lost_epoch = 0;
+    }
+    disks.erase(lost_disk == disks.end() ? disks.begin() : lost_disk);
+  }
+  fb::RetiredDiskT& disk = *disks.emplace_back(std::make_unique<fb::RetiredDiskT>());
+  disk.epoch = epoch;
+  disk.daemon = std::make_unique<fb::DaemonT>(daemon);
+  disk.is_removed = is_removal;
+}
+
 bool are_all_disks_lost(const fb::Tombstone& tombstone) {
   return std::all_of(tombstone.disks()->begin(), tombstone.disks()->end(), [&](const fb::RetiredDisk* disk) {
     return is_disk_lost(unpack_record(*disk->daemon()), tombstone.lost_epoch());

@@ -20,6 +20,13 @@ inline EpochNumber get_retirement_epoch(const fb::Tombstone& tombstone) {
   return disks.size() == 0 ? 0 : disks.Get(disks.size() - 1)->epoch();
 }
 
+// A further disk displaces one, which can then no longer be restored.
+inline constexpr size_t kMaxRetiredDiskCount = 8;
+
+// Appends `daemon` as the disk that `epoch` retires. A full tombstone drops its oldest lost disk. If none is lost, it
+// drops the oldest, and peering waits for the next one in its place.
+void add_retired_disk(fb::TombstoneT& tombstone, const fb::DaemonT& daemon, EpochNumber epoch, bool is_removal);
+
 // Whether a declaration of loss follows the last boot of `disk`. `lost_epoch` is that of its daemon or its tombstone.
 inline bool is_disk_lost(const fb::DaemonT& disk, uint64_t lost_epoch) {
   return std::max({lost_epoch, disk.lost_epoch, disk.disk_lost_epoch}) > disk.up_from_epoch;

@@ -139,8 +139,8 @@ def test_pg_does_not_start_empty_while_only_a_tombstone_has_its_data(store, disc
     discard_intervals(store)
     assert wait_for_end_of_peering(store, "[0,2,4]") is True
     stop_daemons(store, 2)
-    store.apply_command("daemon.restore_disk", id=2)
-    store.apply_command("daemon.mark_lost", id=2, force=True)
+    epoch = store.apply_command("daemon.restore_disk", id=2)
+    store.apply_command("daemon.mark_lost", id=2, epoch=epoch, force=True)
     holder.directory, holder.key_file = directory, None
     start_daemons(store, 2)
     for daemon_id in (0, 4):

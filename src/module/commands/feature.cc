@@ -39,8 +39,11 @@ std::optional<DaemonId> find_daemon_without(const Transaction& transaction, Feat
 }
 
 bool is_feature_available(const Transaction& transaction, Feature feature) {
-  return is_feature_required(transaction, feature) ||
-         (read_totals(transaction).up_count > 0 && !find_daemon_without(transaction, feature));
+  if (is_feature_required(transaction, feature)) return true;
+  if (read_totals(transaction).up_count > 0) return !find_daemon_without(transaction, feature);
+  // An import pins its PGs before the first boot, and every daemon with placement version 2 has the earlier features.
+  return feature < Feature::kPlacementV2 && is_feature_required(transaction, Feature::kPlacementV2) &&
+         transaction.seek_key(map::kOverridePrefix);
 }
 
 Status require_feature(Transaction& transaction, const Command& command, Feature feature) {

@@ -8,7 +8,7 @@ namespace clustermap::module {
 // Returns an up daemon that booted without `feature`.
 std::optional<DaemonId> find_daemon_without(const Transaction& transaction, Feature feature);
 
-// Whether `feature` is required, or daemons are up and all of them booted with it.
+// Whether `feature` is required, or all daemons that are up, or that an import awaits, have it.
 bool is_feature_available(const Transaction& transaction, Feature feature);
 
 // Makes `feature` required, unless it is. Call it first in an operator's handler that uses the feature.

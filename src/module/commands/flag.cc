@@ -66,7 +66,8 @@ Status validate_location_scope(JsonValue& value) {
 
 Status enter_maintenance(Transaction& transaction, const Command& command) {
   const auto guard_daemon = [&](std::string_view, const fb::Daemon& daemon) {
-    if (daemon.up() && map::may_hold_data(daemon))
+    // The permit outlasts the next boot of a daemon that is down.
+    if ((daemon.up() || daemon.is_in() || daemon.mark_in_on_boot()) && map::may_hold_data(daemon))
       require_safety(transaction, command, abi::ClaimKind::kSafeToMaintain, daemon);
     return transaction.check_work_limits();
   };

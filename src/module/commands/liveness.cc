@@ -44,6 +44,9 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
   if (!daemon.instance_id.empty() && daemon.instance_id != command.fields.get_text("instance_id")) {
     daemon.replaced_up_from_epoch = daemon.up_from_epoch;
   }
+  // A returned disk knows only this boot as the end of its absence.
+  if (!daemon.earlier_ranges.empty() && daemon.up_from_epoch < daemon.attached_epoch)
+    daemon.attached_epoch = transaction.get_header().epoch;
   daemon.up_from_epoch = transaction.get_header().epoch;
   daemon.instance_id = command.fields.get_text("instance_id");
   daemon.addresses.clear();

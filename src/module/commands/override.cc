@@ -2,6 +2,7 @@
 #include "map/copies.h"
 #include "map/flags.h"
 #include "module/commands/daemon_state.h"
+#include "module/commands/evidence_guard.h"
 #include "module/commands/table.h"
 #include "module/imported_disks.h"
 #include "module/invariants.h"
@@ -44,6 +45,19 @@ void guard_released_pin(Transaction& transaction, const Command& command, std::s
   }
 }
 
+// Only the controller knows whether the PG can serve now, so the command needs its verdict.
+void guard_unavailable_daemons(Transaction& transaction, const Command& command, const fb::Pool& pool,
+                               std::span<const DaemonId> daemon_ids) {
+  if (command.is_forced || command.caller.role == Role::kController) return;
+  const bool may_have_maintenance = transaction.seek_key(map::make_flag_key("noout", "")).has_value();
+  const size_t unavailable_count = std::ranges::count_if(daemon_ids, [&](DaemonId id) {
+    const auto* daemon = map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
+    return daemon != nullptr && (map::has_failed(*daemon) ||
+                                 (may_have_maintenance && !map::find_maintenance_scope(transaction, *daemon).empty()));
+  });
+  if (unavailable_count + pool.min_size() > pool.size()) require_up_daemons(transaction, command, pool.id());
+}
+
 Status set_override(Transaction& transaction, const Command& command) {
   const auto pool = get_pool(transaction, command.fields.get_text("pool"), "pool");
   RETURN_IF_ERROR(pool);
@@ -59,6 +73,7 @@ Status set_override(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(check_override(transaction, **pool, entry.pg, entry.daemons,
                                  entry.is_pinned ? OverrideCheck::kPinned : OverrideCheck::kAllDaemons));
   if (entry.is_pinned) RETURN_IF_ERROR(guard_pin(transaction, command, **pool, entry));
+  guard_unavailable_daemons(transaction, command, **pool, entry.daemons);
   if (entry.is_pinned) RETURN_IF_ERROR(record_pinned_classes(transaction, **pool, entry.daemons));
   if (entry.is_pinned) RETURN_IF_ERROR(mark_imported_disks(transaction, entry.daemons));
   guard_released_pin(transaction, command, key, entry.daemons);
@@ -89,7 +104,7 @@ Status balance_override(Transaction& transaction, const Command& command) {
 }
 
 void estimate_set_fuel(const RecordReader&, const JsonValue& fields, FuelEstimate& estimate) {
-  estimate.add_references(2 * fields.get_member("daemons").children.size());
+  estimate.add_references(4 * fields.get_member("daemons").children.size());
   if (fields.has_member("pinned")) estimate.add_references(16 * fields.get_member("daemons").children.size() + 11);
 }
 

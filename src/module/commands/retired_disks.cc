@@ -13,7 +13,6 @@
 namespace clustermap::module {
 namespace {
 
-constexpr size_t kMaxRetiredDiskCount = 8;
 constexpr size_t kMaxEarlierRangeCount = 8;
 // In the field `epoch` of daemon.mark_lost.
 constexpr uint64_t kCurrentDiskEpoch = 0;
@@ -45,25 +44,6 @@ struct DaemonDisks {
   }
 
   bool is_lost(const fb::DaemonT& disk) const { return map::is_disk_lost(disk, tombstone.lost_epoch); }
-
-  // Adds the current disk to the tombstone. If that is full, the oldest lost disk leaves it. If none is lost, the
-  // oldest does, and peering waits for the next one in its place.
-  void retire_current_disk(EpochNumber epoch, bool is_removal) {
-    auto& disks = tombstone.disks;
-    if (disks.size() == kMaxRetiredDiskCount) {
-      const auto lost_disk = std::ranges::find_if(disks, [this](const auto& disk) { return is_lost(*disk->daemon); });
-      if (lost_disk == disks.end()) {
-        fb::DaemonT& next = *disks[1]->daemon;
-        next.earlier_ranges.clear();
-        next.attached_epoch = next.disk_lost_epoch = 0;
-      }
-      disks.erase(lost_disk == disks.end() ? disks.begin() : lost_disk);
-    }
-    fb::RetiredDiskT& disk = *disks.emplace_back(std::make_unique<fb::RetiredDiskT>());
-    disk.epoch = epoch;
-    disk.daemon = std::make_unique<fb::DaemonT>(*daemon);
-    disk.is_removed = is_removal;
-  }
 
   // Sets `lost_epoch` from the declarations of the disks, to at least `min_lost_epoch`, and writes both records.
   Status store_records(Transaction& transaction, EpochNumber min_lost_epoch) {
@@ -226,7 +206,7 @@ Status restore_disk(Transaction& transaction, const Command& command) {
     daemon.site = map::find_rack_site(transaction, daemon.rack);
     RETURN_IF_ERROR(check_new_daemon(transaction, daemon));
   } else if (disks.may_hold_data) {
-    disks.retire_current_disk(transaction.get_header().epoch, /*is_removal=*/false);
+    map::add_retired_disk(tombstone, *disks.daemon, transaction.get_header().epoch, /*is_removal=*/false);
   }
   // `lost_epoch` may fall, so the other disks and the latest process keep what it has declared of them.
   for (const auto& other : tombstone.disks)
@@ -294,7 +274,7 @@ Status retire_disk(Transaction& transaction, const Command& command, DaemonId id
     require_safety(transaction, command, abi::ClaimKind::kSafeToStop, daemon);
   }
   if (!disks.may_hold_data) return {};
-  disks.retire_current_disk(transaction.get_header().epoch, is_removal);
+  map::add_retired_disk(disks.tombstone, *disks.daemon, transaction.get_header().epoch, is_removal);
   disks.tombstone.has_returned_disk = false;
   return store_tombstone(transaction, disks.tombstone);
 }
@@ -313,7 +293,7 @@ void attach_new_disk(const RecordReader& records, fb::DaemonT& daemon) {
 void estimate_tombstone_fuel(const RecordReader& records, const JsonValue& fields, FuelEstimate& estimate) {
   constexpr size_t kReferencesPerDisk = 12;
   const bool has_tombstone = records.find_record(map::make_tombstone_key(fields.get_number("id"))).has_value();
-  estimate.add_references(kReferencesPerDisk * (has_tombstone ? kMaxRetiredDiskCount : 1));
+  estimate.add_references(kReferencesPerDisk * (has_tombstone ? map::kMaxRetiredDiskCount : 1));
 }
 
 Status check_key_is_not_retired(const RecordReader& records, DaemonId id, std::string_view public_key) {

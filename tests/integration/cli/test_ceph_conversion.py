@@ -63,6 +63,15 @@ def test_every_pg_keeps_its_pool_id_its_objects_and_its_daemons(create_cluster):
     assert ctl.get_json("pool show next")["item"]["id"] == 9
 
 
+def test_split_before_the_first_boot_moves_no_object(create_cluster):
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    ctl.run_command("apply -", input_text=json.dumps(convert_dumps(DUMP_DIRECTORY)))
+    targets = [f"/v1/placement?consistency=linearizable&pool=volumes&object=object-{index}" for index in range(40)]
+    placements = [ctl.cluster.members[0].get(target).json["daemons"] for target in targets]
+    ctl.run_command("pool update volumes --pg-count 256")
+    assert [ctl.cluster.members[0].get(target).json["daemons"] for target in targets] == placements
+
+
 def test_pool_with_id_0_and_osds_that_are_being_emptied_keep_their_pgs(create_cluster, directory):
     out_id, weightless_id, _ = MAPPINGS["2.0"]
     osd_dump, crush_dump = (json.loads((directory / f"{name}-dump.json").read_text()) for name in ("osd", "crush"))

@@ -9,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, mark_known_issue
 from harness.reporting_fleet import ReportingFleet, get_outcome, make_command, pause_process
 
 
@@ -223,3 +224,45 @@ def test_inactive_pg_keeps_its_pool_full(fleet):
     assert fleet.leader.get("/v1/pools/a?consistency=linearizable").json["item"].get("full")
     fleet.pgs = [clean_pg]
     wait_until(lambda: not get_usage(fleet)["full"], "the end of the pool's flag")
+
+
+def enter_maintenance(fleet, daemon_id):
+    return get_outcome(fleet.leader.send_command({"type": "maintenance.enter", "scope": f"host:host{daemon_id}"}))
+
+
+def shut_down_daemons(fleet, daemon_ids):
+    for daemon_id in daemon_ids:
+        fleet.send_notice(daemon_id, shutdown=True)
+    wait_until(lambda: fleet.list_down_ids() == daemon_ids, "the shutdowns")
+
+
+def test_maintenance_of_a_down_daemon_is_checked_for_the_time_after_its_boot(fleet):
+    fleet.start_recorded_reports()
+    assert enter_maintenance(fleet, 1) == "applied"
+    shut_down_daemons(fleet, [2, 5])
+    assert [enter_maintenance(fleet, daemon_id) for daemon_id in (2, 5)] == ["unsafe_change", "applied"]
+    fleet.cluster.apply_command({"type": "maintenance.exit", "scope": "host:host1"})
+    assert enter_maintenance(fleet, 2) == "applied"
+
+
+@pytest.mark.parametrize("are_down", [False, True])
+def test_override_leaves_min_size_daemons_up_and_outside_a_maintenance(fleet, are_down):
+    fleet.start_recorded_reports()
+    if are_down:
+        shut_down_daemons(fleet, [1, 5])
+    else:
+        assert [enter_maintenance(fleet, daemon_id) for daemon_id in (1, 5)] == ["applied"] * 2
+    command = {"type": "override.set", "pool": "a", "pg": 0, "daemons": [0, 1, 5]}
+    assert get_outcome(fleet.leader.send_command(command)) == "unsafe_change"
+    set_override(fleet, [0, 2, 5])
+
+
+@mark_known_issue("A36", "daemons do not report which removed snapshots they have trimmed")
+def test_purge_keeps_a_removal_that_a_down_daemon_has_missed(fleet):
+    fleet.start_recorded_reports()
+    shut_down_daemons(fleet, [2])
+    (snapshot_id,) = fleet.cluster.apply_command({"type": "snapshot.allocate", "pool": "a"})["snapshot_ids"]
+    ctl = Clustermapctl(fleet.cluster)
+    version = ctl.get_json(f"snapshot remove a {snapshot_id} --yes")["log_index"]
+    ctl.start_process(f"snapshot purge a {version} --yes").communicate()
+    check_promise(ctl.get_json("removed-snapshot list --pool a")["items"] != [], "the removal is purged")

@@ -39,6 +39,18 @@ def test_deletion_leaves_no_index_entry(create_cluster, tmp_path):
     cluster.apply_command({"type": "pool.delete", "name": "p", "confirm": "p", "force": True})
 
 
+def test_deleted_daemon_leaves_a_tombstone(create_cluster):
+    cluster = create_cluster(member_count=1)
+    create_host_daemon(cluster, 0)
+    assert delete_record(cluster.members[0], "t/daemon/0000000000") == ""
+    assert [(item["id"], item["lost"]) for item in list_items(cluster, "tombstones")] == [(0, False)]
+    cluster.apply_command({"type": "daemon.mark_lost", "id": 0, "force": True})
+    assert [item["lost"] for item in list_items(cluster, "tombstones")] == [True]
+    cluster.apply_command({"type": "daemon.restore_disk", "id": 0})
+    cluster.apply_command({"type": "daemon.update", "id": 0, "host": "h", "rack": "r"})
+    assert list_host_daemon_ids(cluster) == [0]
+
+
 def test_rebuild_that_is_sent_again_to_a_new_leader_gets_its_result(create_cluster):
     """A member repeats an unanswered submission after a change of leader."""
     cluster = create_cluster(member_count=3)

@@ -137,51 +137,71 @@ TEST_F(TombstoneTest, ReturnedDiskIsNotLostAndItsProcessStaysStopped) {
   EXPECT_TRUE(map::is_declared_stopped(*find_daemon(2)));
 }
 
-// The model has the boot epochs of each disk, by the seed of its key, and whether a declaration has followed each.
-TEST_F(TombstoneTest, DeclarationsCoverExactlyTheBootsOfTheirDisks) {
+// Changes the disks of daemon 2, each of which is named by the seed of its key.
+class DiskModelTest : public TombstoneTest {
+ protected:
+  void apply_change(const std::string& verb, json fields = json::object()) {
+    EXPECT_EQ(change_daemon(verb, 2, std::move(fields)), "applied") << verb;
+  }
+  void set_lost(uint64_t disk_key, bool is_lost) {
+    for (auto& [epoch, is_boot_lost] : boots[disk_key]) is_boot_lost = is_lost;
+  }
+  void switch_disk(uint64_t next_key) { retired_keys[map.epoch] = std::exchange(key, next_key); }
+
+  void apply_random_change(std::mt19937& random_engine, uint64_t unused_key) {
+    const auto retired =
+        std::next(retired_keys.begin(), static_cast<int>(random_engine() % std::max<size_t>(retired_keys.size(), 1)));
+    const uint32_t action = random_engine() % (retired_keys.empty() ? 4 : 7);
+    if (action <= 1 && retired_keys.size() < map::kMaxRetiredDiskCount) {
+      apply_change("replace", {{"public_key", make_public_key(unused_key)}});
+      switch_disk(unused_key);
+    }
+    if (action <= 2) {
+      EXPECT_EQ(boot_disk(2, key), "applied");
+      boots[key][map.epoch] = false;
+      apply_change("mark_down");
+    } else if (action <= 4) {
+      apply_change("mark_lost", {{"epoch", action == 3 ? 0 : retired->first}});
+      set_lost(action == 3 ? key : retired->second, true);
+    } else if (action == 5) {
+      apply_change("restore_disk", {{"epoch", retired->first}});
+      switch_disk(retired_keys.extract(retired).mapped());
+      set_lost(key, false);
+    } else {
+      apply_change("release_disk");
+      for (const auto& [epoch, retired_key] : std::exchange(retired_keys, {})) set_lost(retired_key, true);
+    }
+  }
+
+  void check_boots() {
+    // Until a returned disk boots, it also stands for the latest boot of another.
+    const uint64_t latest_boot_epoch = find_daemon(2)->up_from_epoch();
+    for (const auto& [disk_key, disk_boots] : boots) {
+      for (const auto& [epoch, is_boot_lost] : disk_boots) {
+        if (!is_boot_lost) EXPECT_LE(find_daemon(2)->lost_epoch(), epoch);
+        if (!is_boot_lost || epoch != latest_boot_epoch) EXPECT_EQ(is_lost(2, epoch), is_boot_lost) << epoch;
+      }
+    }
+  }
+
+  uint64_t key = 0;                                    // Of the current disk.
+  std::map<uint64_t, uint64_t> retired_keys;           // By epoch.
+  std::map<uint64_t, std::map<uint64_t, bool>> boots;  // By key and epoch: whether a declaration covers it.
+};
+
+TEST_F(DiskModelTest, DeclarationsCoverExactlyTheBootsOfTheirDisks) {
+  apply_change("mark_down");
   const TestMap initial_map = map;
   for (uint32_t seed = 0; seed < 100; ++seed) {
     map = initial_map;
+    key = 2;
+    retired_keys.clear();
+    boots = {{key, {{1, false}}}};
     std::mt19937 random_engine(seed);
-    std::map<uint64_t, std::map<uint64_t, bool>> boots{{2, {{1, false}}}};
-    std::map<uint64_t, uint64_t> retired_keys;  // By epoch.
-    uint64_t key = 2;
-    const auto set_lost = [&](uint64_t disk_key, bool is_lost) {
-      for (auto& [epoch, is_boot_lost] : boots[disk_key]) is_boot_lost = is_lost;
-    };
-    const auto switch_disk = [&](uint64_t next_key) { retired_keys[map.epoch] = std::exchange(key, next_key); };
-    ASSERT_EQ(change_daemon("mark_down", 2), "applied");
     for (uint64_t step = 0; step < 14; ++step) {
-      const auto retired = std::next(retired_keys.begin(), random_engine() % std::max<size_t>(retired_keys.size(), 1));
-      const uint32_t action = random_engine() % (retired_keys.empty() ? 4 : 7);
-      if (action <= 1 && retired_keys.size() < 8) {
-        ASSERT_EQ(replace_disk(2, 100 + step), "applied");
-        switch_disk(100 + step);
-      }
-      if (action <= 2) {
-        ASSERT_EQ(boot_disk(2, key), "applied");
-        boots[key][map.epoch] = false;
-        ASSERT_EQ(change_daemon("mark_down", 2), "applied");
-      } else if (action <= 4) {
-        ASSERT_EQ(change_daemon("mark_lost", 2, {{"epoch", action == 3 ? 0 : retired->first}}), "applied");
-        set_lost(action == 3 ? key : retired->second, true);
-      } else if (action == 5) {
-        ASSERT_EQ(change_daemon("restore_disk", 2, {{"epoch", retired->first}}), "applied");
-        switch_disk(retired_keys.extract(retired).mapped());
-        set_lost(key, false);
-      } else {
-        ASSERT_EQ(change_daemon("release_disk", 2), "applied");
-        for (const auto& [epoch, retired_key] : std::exchange(retired_keys, {})) set_lost(retired_key, true);
-      }
-      // Until a returned disk boots, it also stands for the latest boot of another.
-      const uint64_t latest_boot_epoch = find_daemon(2)->up_from_epoch();
-      for (const auto& [disk_key, disk_boots] : boots) {
-        for (const auto& [epoch, is_boot_lost] : disk_boots) {
-          SCOPED_TRACE(fmt::format("seed {}, step {}, boot in epoch {}", seed, step, epoch));
-          if (!is_boot_lost) ASSERT_LE(find_daemon(2)->lost_epoch(), epoch);
-          if (!is_boot_lost || epoch != latest_boot_epoch) ASSERT_EQ(is_lost(2, epoch), is_boot_lost);
-        }
-      }
+      apply_random_change(random_engine, 100 + step);
+      check_boots();
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
     }
   }
 }
