@@ -124,6 +124,18 @@ Status check_issuer(const X509* certificate, const std::filesystem::path& ca_fil
   return make_credential_error(fmt::format("cannot be verified: {}", error.what()));
 }
 
+Status check_expiry(const pb::AgentCredential::Claims& claims, int64_t unix_time_ms) {
+  if (claims.expires_at_ms() <= unix_time_ms) {
+    return make_credential_error(fmt::format("expired {} s ago", (unix_time_ms - claims.expires_at_ms()) / 1000));
+  }
+  // The factor allows for the difference between the clocks.
+  if (claims.expires_at_ms() - unix_time_ms > 2 * std::chrono::milliseconds(kAgentCredentialLifetime).count()) {
+    return make_credential_error(
+        fmt::format("expires in {} s, later than a member permits", (claims.expires_at_ms() - unix_time_ms) / 1000));
+  }
+  return {};
+}
+
 bool is_signed_by(const pb::AgentCredential& credential, X509* certificate) {
   const std::string message = make_claims_message(credential);
   const Owned<EVP_MD_CTX> context(check_allocation(EVP_MD_CTX_new()), EVP_MD_CTX_free);
@@ -164,6 +176,13 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
   return credential.SerializeAsString();
 }
 
+bool has_valid_expiry(std::string_view encoded_credential, int64_t unix_time_ms) {
+  pb::AgentCredential credential;
+  pb::AgentCredential::Claims claims;
+  return parse_message(encoded_credential, credential) && parse_message(credential.claims(), claims) &&
+         check_expiry(claims, unix_time_ms);
+}
+
 Result<AgentClaims> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,
                                             std::string_view cluster_id, const RecordReader& records,
                                             int64_t unix_time_ms) {
@@ -183,14 +202,7 @@ Result<AgentClaims> verify_agent_credential(std::string_view encoded_credential,
   if (claims.cluster_id() != cluster_id) {
     return make_credential_error(fmt::format("has cluster_id {:?}, not {:?}", claims.cluster_id(), cluster_id));
   }
-  if (claims.expires_at_ms() <= unix_time_ms) {
-    return make_credential_error(fmt::format("expired {} s ago", (unix_time_ms - claims.expires_at_ms()) / 1000));
-  }
-  // The factor allows for the difference between the clocks.
-  if (claims.expires_at_ms() - unix_time_ms > 2 * std::chrono::milliseconds(kAgentCredentialLifetime).count()) {
-    return make_credential_error(
-        fmt::format("expires in {} s, later than a member permits", (claims.expires_at_ms() - unix_time_ms) / 1000));
-  }
+  if (Status status = check_expiry(claims, unix_time_ms); !status) return status.error();
   return AgentClaims{claims.public_key(), claims.expires_at_ms()};
 }
 

@@ -87,6 +87,21 @@ std::optional<pb::CommandError> check_token_lifetime(const Context& context, con
                     "to a token; correct the clocks, start the other members, or omit those fields");
 }
 
+// The rejection of an expired token is final, so it must not rest on a timestamp that one fast clock has raised. The
+// gateway's member may know other clocks than the leader, and see no dispute.
+std::optional<pb::CommandError> check_token_expiry(const Context& context, const pb::Command& command) {
+  constexpr int64_t kMaxQueueTimeMs = 60'000;  // The command gets its timestamp when it is proposed.
+  const pb::PaxosConfiguration& configuration = context.core.get_configuration();
+  const int64_t expires_at_ms = command.token_expires_at_ms();
+  if (expires_at_ms == 0 || command.kind() == pb::Command::CANCEL || !context.clock.is_disputed(configuration) ||
+      expires_at_ms > context.clock.get_timestamp_ms(configuration).value_or(0) + kMaxQueueTimeMs) {
+    return std::nullopt;
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the members' clocks disagree on whether the bearer token has expired; retry, and correct any "
+                    "clock that health reports as clock_skew");
+}
+
 // The description of a finalization names the module of the member that got the request, which a retry need not share.
 Digest compute_activation_hash(bool is_rollback) {
   return compute_sha256({is_rollback ? kRollbackDescription : R"({"type":"upgrade.finalize"})"});
@@ -456,6 +471,7 @@ std::optional<pb::CommandError> Leader::check_credential(const pb::Command& comm
 std::optional<pb::CommandError> Leader::find_reason_to_refuse(const pb::Command& command) const {
   if (auto error = check_credential(command)) return error;
   if (auto error = check_token_lifetime(context_, command)) return error;
+  if (auto error = check_token_expiry(context_, command)) return error;
   if (!pb::Command::Kind_IsValid(command.kind()) || command.kind() == pb::Command::BOOTSTRAP ||
       command.kind() == pb::Command::CONTINUE_MIGRATION) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -35,6 +35,7 @@ std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view
   const fb::Role role = record->role();
   return Caller{.principal = record->name()->str(),
                 .credential = std::move(credential),
+                .expires_at_ms = record->expires_at_ms(),
                 .is_admin = role == fb::Role::Admin,
                 .is_reader = role == fb::Role::Reader || role == fb::Role::Backup,
                 .may_back_up = role == fb::Role::Admin || role == fb::Role::Backup,
@@ -44,7 +45,8 @@ std::optional<Caller> find_caller(const ReplicaClient& replica, std::string_view
 bool is_expiry_uncertain(const ReplicaClient& replica, std::string_view authorization) {
   const std::string key = map::make_token_key(to_view(compute_sha256({get_bearer_token(authorization)})));
   const auto* record = map::find_decoded<fb::Token>(replica.get_state().records, key);
-  return record != nullptr && record->expires_at_ms() > replica.get_status().expiry_time_ms() + kMaxExpiryLagMs;
+  const int64_t lag_ms = replica.is_time_certain() ? kMaxExpiryLagMs : 0;
+  return record != nullptr && record->expires_at_ms() > replica.get_status().expiry_time_ms() + lag_ms;
 }
 
 bool is_token_quarantined(const ReplicaClient& replica, std::string_view authorization) {

@@ -28,7 +28,8 @@ struct Response {
 
 struct Caller {
   std::string principal;
-  std::string credential;  // SHA-256 of the token.
+  std::string credential;     // SHA-256 of the token.
+  int64_t expires_at_ms = 0;  // 0 means no expiry.
   bool is_admin = false;
   bool is_reader = false;  // Also for the role backup.
   bool may_back_up = false;

@@ -72,6 +72,12 @@ Error make_uncertain_expiry_error() {
           "clock that health reports as clock_skew"};
 }
 
+// A rotation with an overlap changes only the expiry of the previous secret.
+bool has_same_rights(std::optional<Caller> current, const Caller& original) {
+  if (current) current->expires_at_ms = original.expires_at_ms;
+  return current == original;
+}
+
 // Returns nullptr if `caller` is permitted.
 const char* find_missing_role(Access access, const Caller& caller) {
   if (access == Access::kAdmin || access == Access::kAdminWithoutQuorum) return caller.is_admin ? nullptr : "admin";
@@ -136,7 +142,8 @@ void Router::authenticate_again_on_response(Exchange& exchange) const {
   if (exchange.caller.principal.empty()) return;
   exchange.send_response = [this, &exchange, send_response = std::move(exchange.send_response)](Response response) {
     const bool has_data = response.status == 200 || response.status == 409 || response.status == 504;
-    if (has_data && !response.is_outcome && find_caller(replica_, exchange.authorization) != exchange.caller) {
+    if (has_data && !response.is_outcome &&
+        !has_same_rights(find_caller(replica_, exchange.authorization), exchange.caller)) {
       Error error{ErrorCode::kUnauthorized, "the bearer token was revoked or rotated, or expired, during the request"};
       if (is_expiry_uncertain(replica_, exchange.authorization)) error = make_uncertain_expiry_error();
       response = make_error_response(exchange, error);

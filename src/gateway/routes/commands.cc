@@ -14,6 +14,7 @@ using Verdict = pb::InvocationResult;
 pb::Command add_caller(pb::Command command, const Exchange& exchange) {
   command.set_principal(exchange.caller.principal);
   command.set_credential(exchange.caller.credential);
+  command.set_token_expires_at_ms(exchange.caller.expires_at_ms);
   command.set_request_id(exchange.request_id);
   return command;
 }

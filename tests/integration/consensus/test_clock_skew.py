@@ -257,3 +257,25 @@ def test_member_that_starts_without_quorum_serves_only_tokens_without_an_expiry(
     wait_until(lambda: member.get("/v1/pools", token="valid").status == 200, "the accepted token")
     # The member can turn stale again while its peers start, and then answers 503.
     assert wait_until(lambda: {member.get("/v1/pools", token="expired").status} - {503}, "a final answer") == {401}
+
+
+def test_leader_with_a_disputed_clock_does_not_reject_a_valid_token(create_cluster):
+    cluster = create_cluster(member_count=3)
+    skewed, correct, stopped = cluster.members
+    fields = {"name": "nova", "role": "orchestrator", "token_sha256": hashlib.sha256(b"secret").hexdigest()}
+    cluster.apply_command({"type": "token.create", "ttl_seconds": 3600} | fields)
+    # Only `correct` keeps a reading of the stopped member's clock, so it sees no dispute.
+    transfer_leadership(stopped)
+    transfer_leadership(correct)
+    stopped.kill()
+    shift_clock(skewed, 7200)
+    wait_until(lambda: all(member.get("/readyz").status == 200 for member in (skewed, correct)), "quorum")
+    transfer_leadership(skewed)
+    fence = {"type": "blocklist.add", "client": "vm", "instance_id": "7"}
+
+    def send_fence():
+        return correct.send_command(fence, token="secret", request_id="fence").status
+
+    assert send_fence() in (200, 503, 504)
+    stopped.start()
+    wait_until(lambda: send_fence() == 200, "the applied fence")
