@@ -17,6 +17,7 @@
 #include "client/transport/session.h"
 #include "clustermap/private_key.h"
 #include "map/keys.h"
+#include "net/agent_credential.h"
 #include "os/system_call.h"
 #include "protocol/past_epoch.h"
 #include "protocol/quarantine.h"
@@ -259,6 +260,13 @@ class Agent final : Environment, client::SessionListener {
     if (event.has_access_verdict()) dispatcher_.handle_verdict(event.access_verdict());
     if (event.has_session_denial()) dispatcher_.handle_denial(event.session_denial());
     if (!event.has_agent_admission()) return;
+    // A member that has started without quorum signs by its own clock.
+    const int64_t now_ms = net::get_unix_time_ms();
+    if (admission_ && !net::has_credential_expired(admission_->agent_credential(), now_ms) &&
+        net::has_credential_expired(event.agent_admission().agent_credential(), now_ms)) {
+      spdlog::warn("credential_ignored reason=it has already expired by this host's clock");
+      return;
+    }
     admission_ = event.agent_admission();
     state_directory_.store_admission(admission_);
     start_service_if_ready();

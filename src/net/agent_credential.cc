@@ -176,11 +176,11 @@ std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id
   return credential.SerializeAsString();
 }
 
-bool has_valid_expiry(std::string_view encoded_credential, int64_t unix_time_ms) {
+bool has_credential_expired(std::string_view encoded_credential, int64_t unix_time_ms) {
   pb::AgentCredential credential;
   pb::AgentCredential::Claims claims;
-  return parse_message(encoded_credential, credential) && parse_message(credential.claims(), claims) &&
-         check_expiry(claims, unix_time_ms);
+  return !parse_message(encoded_credential, credential) || !parse_message(credential.claims(), claims) ||
+         claims.expires_at_ms() <= unix_time_ms;
 }
 
 Result<AgentClaims> verify_agent_credential(std::string_view encoded_credential, const std::filesystem::path& ca_file,

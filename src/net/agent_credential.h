@@ -21,8 +21,8 @@ inline constexpr std::chrono::hours kAgentCredentialRenewalInterval{1};
 std::string issue_agent_credential(SSL_CTX* context, std::string_view cluster_id, std::string_view host,
                                    std::string_view public_key, int64_t unix_time_ms);
 
-// Whether a subscriber would accept the credential's expiry at `unix_time_ms`. Verifies nothing else.
-bool has_valid_expiry(std::string_view encoded_credential, int64_t unix_time_ms);
+// Verifies nothing else. A malformed credential counts as expired.
+bool has_credential_expired(std::string_view encoded_credential, int64_t unix_time_ms);
 
 struct AgentClaims {
   std::string public_key;

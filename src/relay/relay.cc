@@ -83,7 +83,14 @@ class Relay final : public feed::PublisherHost {
     return check_revocations(net::PeerIdentity(tls_context_.get_own_identity()));
   }
 
-  std::string get_certificate_key() override { return tls_context_.get_own_identity().key_sha256; }
+  // Besides the key's hash, it has the last step of the issuing time, because the earlier credentials may have a wrong
+  // expiry.
+  std::string get_certificate_key() override {
+    const auto offset = std::chrono::milliseconds(get_issuing_time_ms()) - get_time().time_since_epoch();
+    if (std::chrono::abs(offset - issuing_time_offset_) > net::kAgentCredentialRenewalInterval)
+      issuing_time_offset_ = offset;
+    return fmt::format("{}@{}", tls_context_.get_own_identity().key_sha256, issuing_time_offset_ / 1h);
+  }
 
   int count_certificate_days() override {
     return net::count_remaining_days(net::find_first_expiring_certificate(tls_context_.get_current()));
@@ -93,10 +100,13 @@ class Relay final : public feed::PublisherHost {
 
   std::string issue_agent_credential(const feed::Identity& agent) override {
     return net::issue_agent_credential(tls_context_.get_current(), settings_.publisher.cluster_id, agent.name,
-                                       agent.public_key, get_unix_time_ms());
+                                       agent.public_key, get_issuing_time_ms());
   }
 
  private:
+  // A member that has started without quorum has only its own clock, and must still renew credentials.
+  int64_t get_issuing_time_ms() const { return upstream_->find_cluster_time_ms().value_or(get_unix_time_ms()); }
+
   Status check_revocations(const net::PeerIdentity& peer) {
     const Status status = tls_context_.check_peer(peer, &upstream_->get_state().records);
     return status ? net::check_revocations(peer, &publisher_.get_withheld_revocations(), {}) : status;
@@ -127,6 +137,7 @@ class Relay final : public feed::PublisherHost {
   ConnectionTable connections_;
   net::Timer slice_timer_;
   net::Timer startup_timer_;
+  feed::Duration issuing_time_offset_{};  // From the boot clock, as of its last step.
 };
 
 }  // namespace

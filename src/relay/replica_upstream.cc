@@ -53,6 +53,13 @@ bool ReplicaUpstream::is_stale() const {
   return replica_.is_stale() || get_confirmation_time() <= os::BootClock::now() - ReplicaClient::kMaxConfirmationAge;
 }
 
+// While the clocks are disputed, the lower bound keeps a fast one from extending a lifetime.
+std::optional<int64_t> ReplicaUpstream::find_cluster_time_ms() const {
+  if (!replica_.has_cluster_time()) return std::nullopt;
+  const int64_t earliest_ms = replica_.get_status().expiry_time_ms();
+  return replica_.is_stale() || earliest_ms == 0 ? replica_.get_cluster_time_ms() : earliest_ms;
+}
+
 // The canary can make the relay stale while its replica has quorum.
 bool ReplicaUpstream::expects_read_barrier(feed::TimePoint start_time) const {
   return !is_stale() || (!replica_.is_stale() && replica_.get_confirmation_time() < start_time);

@@ -24,6 +24,7 @@ class ReplicaUpstream final : public feed::Upstream {
   feed::TimePoint get_withheld_confirmation_time() const override { return replica_.get_confirmation_time(); }
   bool expects_read_barrier(feed::TimePoint start_time) const override;
   EpochNumber get_lost_epoch() const override { return replica_.get_status().lost_epoch(); }
+  std::optional<int64_t> find_cluster_time_ms() const override;
   MemberId get_member_id() const override { return replica_.get_status().member_id(); }
   void wait_for_read_barrier(std::function<void()> on_done) override;
   bool try_request_verdict(const pb::AccessQuery& query, const VerdictHandler& on_done) override;

@@ -239,13 +239,17 @@ class Client(Transport):
         page = self.read_list("/v1/epochs", {"since": since, "changes": changes}, limit)
         # Without `since`, the first page is the latest one, so the remaining epochs precede it.
         page_size = MAX_HISTORY_PAGE_SIZE
-        while since is None and len(page["items"]) >= MAX_HISTORY_PAGE_SIZE:
-            first_epoch = page["items"][0]["epoch"]
-            if (count := min(page_size, limit - len(page["items"]), first_epoch - page.get("oldest_epoch", 1))) <= 0:
-                break
+        if since is not None or len(page["items"]) < MAX_HISTORY_PAGE_SIZE:
+            return cast(Page[responses.Epoch], page)
+        first_epoch = page["items"][0]["epoch"]
+        earliest_epoch = max(first_epoch - (limit - len(page["items"])), page.get("oldest_epoch", 1))
+        while (count := min(page_size, first_epoch - earliest_epoch)) > 0:
             parameters = {"since": first_epoch - count, "changes": changes, "min_epoch": first_epoch}
             try:
-                page["items"][:0] = self.read_list("/v1/epochs", parameters, count)["items"]
+                items = self.read_list("/v1/epochs", parameters, count)["items"]
+                # A token with scoped_reads gets no item for a hidden epoch, so `items` may extend into `page`.
+                page["items"][:0] = [item for item in items if item["epoch"] < first_epoch]
+                first_epoch -= count
             except NotFoundError:
                 page_size = count // 2  # Trimming has advanced meanwhile.
         return cast(Page[responses.Epoch], page)

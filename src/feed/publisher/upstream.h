@@ -33,6 +33,8 @@ class Upstream {
   virtual bool is_listening() const { return false; }
   // An epoch that a subscriber is known to have held, and that this node has lost; or 0.
   virtual EpochNumber get_lost_epoch() const { return 0; }
+  // The Unix time by the clocks of a majority, or nullopt if it is unknown.
+  virtual std::optional<int64_t> find_cluster_time_ms() const { return std::nullopt; }
   // The member at the top of the tree, or 0 if it is unknown.
   virtual MemberId get_member_id() const = 0;
   // Calls `on_done` once get_confirmation_time() has reached the time of this call, or that has failed.

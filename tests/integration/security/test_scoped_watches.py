@@ -6,6 +6,7 @@ import random
 
 import pytest
 
+from clustermap import Client
 from harness.open_requests import start_request
 from harness.tokens import hash_token
 
@@ -108,3 +109,12 @@ def test_fence_of_a_revoked_client_stays_visible_to_its_owner(member):
     for command in (make_grant("vm", "blue"), fence, {"type": "client.revoke", "name": "vm"}):
         member.cluster.apply_command(command, token="by-pool")
     assert list_records(member, "by-pool")[1].keys() == {("blocklist", "vm a")}
+
+
+def test_latest_epochs_ascend_although_some_are_hidden(member):
+    with Client(member.cluster.client_config_file, token=member.cluster.admin_token) as client:
+        epochs = [client.submit_command(make_grant(f"{'green' if index < 50 else 'blue'}-{index}"))["epoch"]
+                  for index in range(1050)]
+    with Client(member.cluster.client_config_file, token="by-prefix") as client:
+        listed_epochs = [item["epoch"] for item in client.list_epochs(limit=1050)["items"]]
+    assert listed_epochs == sorted(set(listed_epochs)) and listed_epochs[-1000:] == sorted(set(epochs[50:]))
