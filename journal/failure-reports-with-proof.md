@@ -1,6 +1,6 @@
 # A failure report carries its proof
 
-Status: current. It replaces the rules of `partitioned-daemons.md` and of the entries that patched them.
+Status: current. It replaces the rules of `partitioned-daemons.md` and of the entries that patched them. `reports-without-a-proof.md` changes the rules for daemons that probe no witnesses.
 
 ## Problem
 
