@@ -84,10 +84,10 @@ def list_records(member: Member) -> dict[str, list[Any]]:
 
 
 def contains_fields(items: list[Any], expected_items: list[Any]) -> bool:
-    """A later release may add fields, also to the changes of an epoch and their items."""
+    """A later release may add fields, also to the changes of an epoch, their items and the disks of a tombstone."""
 
     def has_field(item: Any, name: str, expected: Any) -> bool:
-        if name == "changes":
+        if name in ("changes", "disks"):
             return contains_fields(item[name], expected)
         if name in ("item", "previous_item") and item[name] and expected:
             return contains_fields([item[name]], [expected])

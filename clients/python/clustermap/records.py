@@ -66,7 +66,7 @@ def _get_down_reason(index: int) -> object:
 
 
 def _read_epoch_ranges(table: Any, offset: int) -> tuple[tuple[int, int], ...]:
-    return tuple(struct.iter_unpack("<QQ", _read_bytes(table, offset, 16)))
+    return tuple((first, end) for first, end in struct.iter_unpack("<QQ", _read_bytes(table, offset, 16)))
 
 
 def _read_grants(table: Any, offset: int) -> dict[int, Access]:

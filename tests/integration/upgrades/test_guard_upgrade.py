@@ -2,9 +2,10 @@
 
 import contextlib
 
+from harness.clustermapctl import Clustermapctl
 from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.reporting_fleet import ReportingFleet, get_outcome, make_command
-from harness.upgrades import replace_program, transfer_leadership
+from harness.upgrades import replace_program, switch_module, transfer_leadership
 
 pytestmark = requires_release
 
@@ -21,3 +22,21 @@ def test_gateways_and_controllers_of_either_release_guard_commands(create_cluste
                 batch = {"type": "batch", "commands": [make_command("mark_down", daemon_id) for daemon_id in (0, 1)]}
                 assert get_outcome(member.send_command(batch)) == "unsafe_change"
                 assert get_outcome(member.send_command(make_command("replace", next(unused_ids)))) == "applied"
+
+
+def test_finalization_protects_the_disks_that_the_previous_release_has_imported(create_cluster):
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=1)
+    ctl, (member,) = Clustermapctl(cluster), cluster.members
+    for daemon_id in range(4):
+        cluster.apply_command(make_command("create", daemon_id, host=f"host{daemon_id}", rack="rack", weight=1))
+        cluster.apply_command(make_command("mark_in", daemon_id))
+    cluster.apply_command({"type": "pool.create", "name": "a", "pg_count": 1, "size": 3, "placement_version": 2})
+    cluster.apply_command({"type": "override.set", "pool": "a", "pg": 0, "daemons": [0, 1, 2], "pinned": True})
+    replace_program(member, "clustermapd")
+    switch_module(member)
+    assert [item["id"] for item in ctl.get_json("daemon list")["items"] if item.get("imported")] == [0, 1, 2]
+    ctl.run_command("safe-to-stop --erase 0,1,2", 9)
+    switch_module(member, rollback=True)
+    switch_module(member)
+    ctl.run_command("daemon remove 0 3 --force --yes")
+    assert [item["id"] for item in ctl.get_json("tombstone list")["items"]] == [0]
