@@ -6,7 +6,7 @@ from typing import BinaryIO, Literal, cast
 from clustermap import backups, responses
 from clustermap.commands import Batch, Command
 from clustermap.config import FilePath
-from clustermap.errors import NotFoundError, RejectedError, RequestError
+from clustermap.errors import BarrierTimeoutError, NotFoundError, RejectedError, RequestError
 from clustermap.gateway_connection import Request
 from clustermap.responses import Item, Page, Result
 from clustermap.transport import MAX_HISTORY_PAGE_SIZE, Transport, encode_body, quote_segment
@@ -129,11 +129,17 @@ class Client(Transport):
         """Makes `new_client` the exclusive writer, and returns the epoch once no daemon accepts an earlier writer.
 
         Only then may `new_client` start, and it must send that epoch with its requests. `old_client` is None if there
-        is no writer. After BarrierTimeoutError, repeat the call with the same `request_id` or without `old_client`.
+        is no writer. Once the handover is applied, every failure is a BarrierTimeoutError with its `code`.
+        Then repeat the call with the error's `request_id`, or without `old_client`.
         """
-        epoch = self.submit_command(make_handover(pool, namespace, old_client, new_client), request_id)["epoch"]
-        self.wait_for_barrier(epoch, timeout_s, pools=[pool])
-        return epoch
+        result = self.submit_command(make_handover(pool, namespace, old_client, new_client), request_id)
+        try:
+            self.wait_for_barrier(result["epoch"], timeout_s, pools=[pool])
+        except RequestError as error:
+            message = f"the handover is applied in epoch {result['epoch']}, but its barrier failed: {error.message}"
+            response = error.response | dict(result) | {"final": False}
+            raise BarrierTimeoutError(response | {"error": error.response["error"] | {"message": message}}) from error
+        return result["epoch"]
 
     def list_blocklist(
         self, *, client: str | None = None, address: str | None = None, limit: int | None = None

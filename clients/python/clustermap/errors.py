@@ -48,4 +48,7 @@ class NotFoundError(RequestError):
 
 
 class BarrierTimeoutError(RequestError):
-    """The epoch is not enforced yet. `response` has `pending_daemons` and `pending_pgs`."""
+    """The epoch is not known to be enforced.
+
+    With the code `barrier_timeout`, `response` has `pending_daemons` and `pending_pgs`.
+    """

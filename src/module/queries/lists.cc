@@ -62,6 +62,7 @@ Status list_records(const Query& query, std::string_view prefix, RecordFilter is
 Status list_selected_records(const Query& query, const std::map<std::string, std::string>& keys_by_position) {
   PageWriter page(query);
   for (const auto& [position, key] : keys_by_position) {
+    const HostRecords::ReadScope scope(query.records);
     if (position >= page.get_first_position() &&
         !page.add_item(position, key, query.records.find_record(key).value_or("")))
       break;

@@ -261,3 +261,16 @@ def test_relays_have_a_limit(create_cluster):
         return make_batch([{"type": "relay.add", "name": f"{index}-{n}", "address": "192.0.2.1:1"} for n in range(100)])
 
     assert "the maximum of 4000 relays" in send_until_error(member, make_relays)["message"]
+
+
+def test_list_of_tokens_with_many_large_pools_does_not_fault(create_cluster):
+    cluster = create_cluster(member_count=1)
+    pool_names = [f"pool{index}" for index in range(256)]
+    pool = {"type": "pool.create", "pg_count": 1, "size": 2, "sites": [f"{index:036}" for index in range(16)]}
+    cluster.apply_command({"type": "batch", "commands": [pool | {"name": name} for name in pool_names]})
+    token = {"type": "token.create", "role": "orchestrator", "pools": pool_names}
+    for first_index in range(0, 490, 5):
+        indexes = range(first_index, first_index + 5)
+        tokens = [token | {"name": f"token{index}", "token_sha256": f"{index:064}"} for index in indexes]
+        cluster.apply_command({"type": "batch", "commands": tokens})
+    assert cluster.members[0].get("/v1/tokens").status == 200

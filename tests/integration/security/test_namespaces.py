@@ -102,6 +102,23 @@ def test_handover_returns_only_once_no_daemon_allows_the_old_writer(cluster):
         assert wait_for_decision(daemon, epoch, "new") == "allowed"
 
 
+def test_applied_handover_whose_barrier_reaches_no_member_names_its_request(cluster, monkeypatch):
+    cluster.apply_command(make_batch(make_writer("new")))
+    with Client(cluster.client_config_file) as client:
+        wait_for_barrier = client.wait_for_barrier
+
+        def wait_after_outage(*arguments, **options):
+            cluster.kill_nodes()
+            return wait_for_barrier(*arguments, **options)
+
+        with monkeypatch.context() as patch, pytest.raises(BarrierTimeoutError, match="is applied") as failure:
+            patch.setattr(client, "wait_for_barrier", wait_after_outage)
+            client.hand_over_namespace("volumes", "disk", None, "new")
+        cluster.start()
+        epoch = client.hand_over_namespace("volumes", "disk", None, "new", request_id=failure.value.request_id)
+    assert (epoch, failure.value.is_final) == (failure.value.response["epoch"], False)
+
+
 def test_vm_on_a_filtered_host_learns_its_own_attachments(shared_cluster, monkeypatch):
     cluster = shared_cluster
     credentials = Credentials(os.urandom(32), client_name="filtered-vm", instance_id="instance")
