@@ -258,6 +258,7 @@ class Controller {
                         {.first_report_time = std::nullopt, .is_conclusive = true});
     status_.scan_reports(now);
     submit_due_commands(fullness_changes_, status_.list_fullness_changes());
+    submit_due_commands(forgotten_pools_, status_.list_forgettable_pools());
     submit_due_commands(usage_updates_, status_.get_analysis().usage_updates,
                         {.first_report_time = std::nullopt, .is_conclusive = true});
     send_warnings(now);
@@ -302,7 +303,7 @@ class Controller {
     }
     for (const Pipeline* pipeline :
          {&failures_, &boots_, &witness_changes_, &mark_outs_.unguarded, &mark_ins_.unguarded, &expiries_,
-          &fullness_changes_, &usage_updates_, &pool_steps_.unguarded, &balancer_steps_}) {
+          &fullness_changes_, &forgotten_pools_, &usage_updates_, &pool_steps_.unguarded, &balancer_steps_}) {
       pipeline->rejections.append_warning(now, *message.mutable_warnings());
     }
     if (const auto epoch = status_.get_oldest_needed_epoch()) message.set_oldest_needed_epoch(*epoch);
@@ -385,7 +386,7 @@ class Controller {
   DeferredMarkIns deferred_mark_ins_;
   BlocklistExpiry blocklist_expiry_;
   Pipeline failures_{BatchSchedule(BatchSchedule::kMaxFailureBatchSize)};
-  Pipeline boots_, witness_changes_, expiries_, fullness_changes_, usage_updates_, balancer_steps_;
+  Pipeline boots_, witness_changes_, expiries_, fullness_changes_, forgotten_pools_, usage_updates_, balancer_steps_;
   GuardedPipeline mark_outs_ = make_guarded_pipeline(GuardedCommands::Kind::kMarkOut);
   GuardedPipeline mark_ins_ = make_guarded_pipeline(GuardedCommands::Kind::kMarkIn);
   GuardedPipeline pool_steps_ = make_guarded_pipeline(GuardedCommands::Kind::kPoolStep);

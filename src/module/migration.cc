@@ -6,9 +6,11 @@
 #include "base/record_format.h"
 #include "base/section.h"
 #include "map/capacity_state.h"
+#include "map/deleted_pools.h"
 #include "module/commands/removal_marks.h"
 #include "module/dependent_records.h"
 #include "module/errors.h"
+#include "module/fenced_locations.h"
 #include "module/host_summary.h"
 #include "module/imported_disks.h"
 #include "module/indexes.h"
@@ -225,6 +227,8 @@ bool drops_capacity_records(const Step& step) {
   return step.formats.source_format >= 6 && step.formats.target_format < 6;
 }
 
+bool is_rollback_to_format_5(const Step& step) { return step.formats.target_format < 6; }
+
 // The first byte of a key selects its section.
 constexpr Pass kPasses[] = {
     // A preparation runs these kPreparedPassCount passes. Their records are most of the map, and add to no total.
@@ -251,6 +255,9 @@ constexpr Pass kPasses[] = {
     {map::kFenceOwnerPrefix, prune_fence_scope<map::kFenceOwnerPrefix>},
     {kFencePoolsPrefix, prune_fence_scope<kFencePoolsPrefix>},
     {.prefix = map::kCapacityPrefix, .migrate_key = delete_key, .is_needed = drops_capacity_records},
+    // The module of release 0.6 would not maintain these.
+    {.prefix = kArchivedLocationPrefix, .migrate_key = delete_key, .is_needed = is_rollback_to_format_5},
+    {.prefix = map::kDeletedPoolPrefix, .migrate_key = delete_key, .is_needed = is_rollback_to_format_5},
     // Only a restore by release 0.5 or earlier reads these.
     {"s/bootstrap_id", delete_key},
     {"s/restore_", delete_key},

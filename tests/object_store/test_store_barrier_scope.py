@@ -124,6 +124,22 @@ def test_barrier_counts_a_deleted_pool_that_cut_off_daemons_still_serve(store, r
     wait_until(lambda: request_barrier(store, epoch, 4000)["reached"], "the barrier")
 
 
+def test_deleted_pool_that_no_dead_daemon_has_served_blocks_no_barrier(store):
+    store.daemons[7].kill()
+    mark_daemons(store, "daemon.mark_down", [store.daemons[7]])
+    epoch = delete_pool(store, "other")
+    assert request_barrier(store, epoch, 50_000)["reached"]
+
+    # Its record is then deleted, so a controller that has not seen its acting sets does not wait for it either.
+    def is_forgotten():
+        return "pool.forget" in str(store.get_json("/v1/commands?order=desc&limit=100"))
+
+    wait_until(is_forgotten, "the controller's command")
+    store.cluster.members[0].kill()
+    store.cluster.start()
+    wait_until(lambda: request_barrier(store, epoch, 4000).get("reached"), "the barrier")
+
+
 def test_barrier_with_a_mistyped_name_is_not_reached(store):
     kill_acting_set(store)
     epoch = store.apply_command("blocklist.add", client="vm", instance_id="fenced")

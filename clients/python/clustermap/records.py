@@ -1,5 +1,6 @@
 """Typed values for the records of a subscription. Each class lists the fields of src/map/records.fbs in order."""
 
+import dataclasses
 import struct
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
@@ -334,6 +335,8 @@ class Client(Record):
     # The element of `instance_ids` that may write to exclusive namespaces.
     writer_index: Annotated[int, _make_scalar_reader("B")] = 0
     instance_keys: Annotated[tuple[InstanceKey, ...], _make_table_list_reader(InstanceKey)] = ()
+    unlocated_since_version: _UInt64 = dataclasses.field(default=0, compare=False)
+    tenant: _OptionalString = None
 
     def admits_instance(self, instance_id: str) -> bool:
         """False if client.assign has restricted the client to other instances. A LocationFence may deny it too."""
@@ -349,6 +352,7 @@ class BlocklistEntry(Record):
     instance_id: _OptionalString
     expires_at_ms: _Int64
     ttl_seconds: _UInt32 = 0
+    owner: _OptionalString = None
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 #include "base/features.h"
 #include "map/access.h"
+#include "map/deleted_pools.h"
 #include "map/keys.h"
 #include "map/record_codec.h"
 #include "protocol/map_budget.h"
@@ -161,6 +162,19 @@ TEST_F(LocationFenceTest, DeniesAnyNumberOfFormerInstancesAndKeepsTheRecordSmall
   map.apply_valid_command(unassignment);
   EXPECT_EQ(list_admitted_instances(), "abc");
   EXPECT_FALSE(has_archive());
+}
+
+TEST_F(LocationFenceTest, RollbackDeletesTheRecordsThatTheEarlierModuleWouldNotMaintain) {
+  assign_client("a", "host-0");
+  map.apply_valid_command(
+      make_batch({make_fence("host", "host-0"),
+                  {{"type", "client.revoke"}, {"name", "vm-0"}},
+                  {{"type", "pool.delete"}, {"name", "archive"}, {"confirm", "archive"}, {"force", true}}}));
+  for (const uint32_t format : {6, 5}) {
+    map.records = *map.migrate_records({6, format});
+    EXPECT_EQ(has_archive(), format == 6);
+    EXPECT_EQ(map::list_deleted_pools(map.records).size(), format == 6 ? 1 : 0);
+  }
 }
 
 TEST_F(LocationFenceTest, LocationTellsSinceWhenItsInstanceMayHaveRun) {
