@@ -599,8 +599,8 @@ type Daemon struct {
 }
 
 // Declare that the process of a daemon's boot is powered off, so that barriers stop waiting for it. Its data is
-// not lost, so PGs still wait for it. A daemon that is up needs `force`, and is marked down. Needs the role
-// operator.
+// not lost, so PGs still wait for it. A daemon that is up needs `force`, and is marked down. So does any while a
+// daemon is up that may be written for 0.5. Needs the role operator.
 type DaemonConfirmStopped struct {
 	// The daemon id.
 	ID int64 `json:"id"`

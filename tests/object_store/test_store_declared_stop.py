@@ -123,7 +123,7 @@ def test_only_force_declares_an_isolated_majority_stopped_and_any_contact_stops_
 
 
 def test_one_peer_of_this_release_stops_a_confirmed_process_among_peers_written_for_0_5(create_cluster):
-    """Those answer it as they answer a process that is only marked down, which must serve."""
+    """Those answer it as they answer a process that is only marked down, so its confirmation needs `force`."""
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.start(pg_count=1, flags=["nodown"], has_only_agents=True)
         primary, *_ = daemons = get_acting_daemons(store)
@@ -140,7 +140,7 @@ def test_one_peer_of_this_release_stops_a_confirmed_process_among_peers_written_
             mark_daemons(store, "daemon.mark_down", daemons)
             write_until_acknowledged(primary, "fenced")
             ids = " ".join(str(daemon.id) for daemon in daemons)
-            Clustermapctl(store.cluster).run_command(f"daemon confirm-stopped {ids} --yes")
+            Clustermapctl(store.cluster).run_command(f"daemon confirm-stopped {ids} --force --yes")
             assert request_barrier(store, epoch, 50_000)["reached"]
             assert not any("lost_epoch" in item for item in store.get_json("/v1/daemons")["items"])
 

@@ -6,6 +6,7 @@
 #include "map/tombstones.h"
 #include "module/capacity.h"
 #include "module/commands/daemon_state.h"
+#include "module/commands/feature.h"
 #include "module/commands/table.h"
 
 namespace clustermap::module {
@@ -109,6 +110,13 @@ Status fail_daemon(Transaction& transaction, const Command& command, fb::DaemonT
 Status confirm_daemon_stopped(Transaction& transaction, const Command& command, fb::DaemonT& daemon) {
   RETURN_IF_ERROR(check_boot_epoch(command, "up_from_epoch", daemon));
   if (daemon.up) RETURN_IF_ERROR(require_force(command, "id", "daemon ", daemon.id, " is up, so it may be running"));
+  // The library's features say nothing about the program, except for this one, which came with the declaration.
+  if (const auto id =
+          daemon.serves_by_peering ? find_daemon_without(transaction, Feature::kNamespaces) : std::nullopt) {
+    RETURN_IF_ERROR(require_force(command, "id", "daemon ", *id, " has not called enable_namespaces(), so it may be ",
+                                  "written for release 0.5, and would not stop daemon ", daemon.id,
+                                  " if that still runs"));
+  }
   set_down(daemon, transaction.get_header().timestamp_ms, fb::DownReason::MarkedDown);
   daemon.stopped_boot_epoch = daemon.up_from_epoch;
   return {};
@@ -222,7 +230,9 @@ constexpr CommandType kLivenessTypes[] = {
     {.name = "daemon.confirm_stopped",
      .role = Role::kOperator,
      .summary = "Declare that the process of a daemon's boot is powered off, so that barriers stop waiting for it",
-     .details = "Its data is not lost, so PGs still wait for it. A daemon that is up needs `force`, and is marked down",
+     .details =
+         "Its data is not lost, so PGs still wait for it. A daemon that is up needs `force`, and is marked down. "
+         "So does any while a daemon is up that may be written for 0.5",
      .consequence = "lets a fenced instance write if that process still runs, and most other daemons are cut off with "
                     "it or were written for 0.5",
      .fields = kBootIdentityFields,

@@ -1,3 +1,4 @@
+#include "base/features.h"
 #include "map/keys.h"
 #include "map/serving.h"
 #include "unit/module/fixture.h"
@@ -43,6 +44,21 @@ TEST_F(ConfirmedStopTest, NeedsForceForADaemonThatIsUpAndMarksItDown) {
   ASSERT_EQ(confirm_stop(get_boot_epoch(), /*is_forced=*/true), "applied");
   EXPECT_EQ(get_item("/v1/daemons/1")["up"], false);
   EXPECT_TRUE(is_declared_stopped());
+}
+
+TEST_F(ConfirmedStopTest, NeedsForceWhileAPeerMayNotReadTheDeclaration) {
+  json boot = make_daemon_boot(1, get_boot_epoch());
+  boot["serves_by_peering"] = true;
+  ++map.epoch;
+  map.apply_valid_command(boot, kControllerPrincipal);
+  map.apply_valid_command({{"type", "daemon.mark_down"}, {"id", 1}, {"force", true}});
+  json peer_boot = make_daemon_boot(2, get_item("/v1/daemons/2")["up_from_epoch"]);
+  peer_boot["features"] = kSupportedFeatures & ~kApplicationFeatures;
+  map.apply_valid_command(peer_boot, kControllerPrincipal);
+  EXPECT_EQ(confirm_stop(get_boot_epoch()), "unsafe_change id");
+  EXPECT_EQ(confirm_stop(get_boot_epoch(), /*is_forced=*/true), "applied");
+  map.apply_valid_command({{"type", "daemon.mark_down"}, {"id", 2}, {"force", true}});
+  EXPECT_EQ(confirm_stop(get_boot_epoch()), "applied");
 }
 
 }  // namespace
