@@ -16,6 +16,7 @@
 #include "module/indexes.h"
 #include "module/instance_fences.h"
 #include "module/invariants.h"
+#include "module/orphans.h"
 #include "module/preparation.h"
 #include "module/record_formats.h"
 #include "module/token_scope.h"
@@ -75,8 +76,10 @@ Status prune_summary(Step& step, std::string_view key) {
 Status migrate_record(Step& step, std::string_view key) {
   Transaction& transaction = step.transaction;
   std::string_view value = *transaction.find_record(key);
-  const auto converted_value = convert_record(step.formats, key, value);
+  auto converted_value = convert_record(step.formats, key, value);
   RETURN_IF_ERROR(converted_value);
+  if (auto pruned = remove_dangling_references(transaction, key, *converted_value ? **converted_value : value))
+    *converted_value = std::move(pruned);
   if (*converted_value == "") {
     transaction.send_write(key, std::nullopt);
     return {};

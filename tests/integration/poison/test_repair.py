@@ -2,9 +2,12 @@
 
 import subprocess
 
+import pytest
+
 from harness import BINARY_DIRECTORY
 from harness.agents import create_key_file
 from harness.replica_connection import make_local_command
+from harness.restores import run_restore, save_backup
 from harness.scripted_replica import get_message_type
 from harness.local_commands import submit_commands
 from integration.restore.support import list_items
@@ -49,6 +52,36 @@ def test_deleted_daemon_leaves_a_tombstone(create_cluster):
     cluster.apply_command({"type": "daemon.restore_disk", "id": 0})
     cluster.apply_command({"type": "daemon.update", "id": 0, "host": "h", "rack": "r"})
     assert list_host_daemon_ids(cluster) == [0]
+
+
+@pytest.mark.parametrize("key", ["p/pool/0000000001", "a/client/vm"])
+def test_next_release_restores_a_map_from_which_a_referenced_record_is_deleted(create_cluster, tmp_path, key):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    create_host_daemon(cluster, 0)
+    public_key = create_key_file(tmp_path / "key.pem")
+    for name in ("deleted", "kept"):
+        cluster.apply_command({"type": "pool.create", "name": name, "pg_count": 8, "size": 1, "force": True})
+    for name in ("vm", "other-vm"):
+        grant = {"type": "client.grant", "name": name, "public_keys": [public_key]}
+        cluster.apply_command(grant | {"pools": {"deleted": "r", "kept": "r"}})
+    for pool in ("deleted", "kept"):
+        cluster.apply_command({"type": "override.set", "pool": pool, "pg": 0, "daemons": [0], "force": True})
+        cluster.apply_command({"type": "attribute.set", "scope": f"pool:{pool}", "key": "key", "value": "value"})
+        cluster.apply_command({"type": "snapshot.allocate", "pool": pool})
+        for name in ("vm", "other-vm"):
+            attachment = {"type": "namespace.attach", "pool": pool, "namespace": "disk", "client": name}
+            cluster.apply_command(attachment | {"access": "r"})
+    assert delete_record(member, key) == ""
+    pool_count, client_count = (1, 2) if key.startswith("p/") else (2, 1)
+    assert [len(item["attachments"]) for item in list_items(cluster, "namespaces")] == [client_count] * pool_count
+    assert len(list_items(cluster, "overrides")) == pool_count
+    assert len(list_items(cluster, "clients?pool=kept")) == client_count
+
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    member.terminate()
+    member.program = "clustermapd-next"
+    run_restore(member, "--file", backup_file, "--pending-entries", "apply")
 
 
 def test_rebuild_that_is_sent_again_to_a_new_leader_gets_its_result(create_cluster):
