@@ -96,8 +96,7 @@ void PgAnalyzer::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     if (record != nullptr && key == map::make_pool_key(record->id())) {
       Pool& pool = pools_[record->id()] = std::move(previous_pools[record->id()]);
       pool.record = record;
-      const bool is_unused = !map::may_use_classes(*record, used_classes);
-      if (std::exchange(pool.is_unused, is_unused) != is_unused) pool.min_size = 0;  // Every PG is summarized again.
+      pool.is_unused = !map::may_use_classes(*record, used_classes);
     }
     return true;
   });
@@ -186,10 +185,11 @@ bool PgAnalyzer::try_update_pgs() {
   for (const DaemonId id : changed_ids) changed_failures.add_daemon(id);
   for (auto& [id, pool] : pools_) {
     const PoolPlacements& placements = placements_.get_pool(id);
-    const bool has_new_min_size = std::exchange(pool.min_size, pool.record->min_size()) != pool.record->min_size();
+    bool has_pool_changed = std::exchange(pool.min_size, pool.record->min_size()) != pool.record->min_size();
+    has_pool_changed |= std::exchange(pool.was_unused, pool.is_unused) != pool.is_unused;
     pool.pgs.resize(pool.record->pg_count());
     for (uint32_t pg = 0; pg < pool.pgs.size(); ++pg) {
-      if (has_new_min_size || placements.is_updated[pg] || changed_reports.may_contain(pool.pgs[pg].primary_id) ||
+      if (has_pool_changed || placements.is_updated[pg] || changed_reports.may_contain(pool.pgs[pg].primary_id) ||
           (!changed_failures.is_empty() && placements.may_use_daemon(pg, changed_failures))) {
         const PgSummary previous = pool.pgs[pg];
         PgSummary& summary = pool.pgs[pg] = summarize_pg(*pool.record, placements.get_placement(pg), previous);

@@ -51,8 +51,9 @@ class PgAnalyzer {
   };
   struct Pool {
     const fb::Pool* record = nullptr;
-    bool is_unused = false;  // No current or retired disk that it has ever been able to use may hold data.
-    uint32_t min_size = 0;   // As of `pgs`.
+    bool is_unused = false;   // No current or retired disk that it has ever been able to use may hold data.
+    bool was_unused = false;  // These two are as of `pgs`.
+    uint32_t min_size = 0;
     std::vector<PgSummary> pgs{};
 
     bool is_unplaced(const PgSummary& pg) const { return is_unused && pg.primary_id == map::kNoDaemon; }
