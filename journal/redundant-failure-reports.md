@@ -8,7 +8,8 @@
 records for each, stored it, and evaluated all of them again and again. The simulator had 3 or 10 reporters for each daemon.
 
 **Fix.** `relay::ReportFilter` runs in each member's relay and again in the controller. Beyond 4,000 reports in a second it drops one if its
-sender has had eight admitted and its target has enough equivalent ones. A down daemon repeats reports against only eight hosts.
+sender has had eight admitted and its target has enough equivalent ones. A daemon that is down or lacks a majority
+repeats reports against only eight hosts at a time.
 `clustermap-sim --pg-peers-report --failed-racks 7` makes this load.
 
 | Option | Outcome |

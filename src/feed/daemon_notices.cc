@@ -98,15 +98,25 @@ void DaemonNotices::repeat_notices(const RecordReader& records, TimePoint now, b
     return entry.second.withdrawal_count == kWithdrawalSendCount ||
            entry.second.target_up_from_epoch != get_current_boot(records, entry.first);
   });
+  repeat_reports(records, now);
+}
+
+void DaemonNotices::repeat_reports(const RecordReader& records, TimePoint now) {
   const bool is_down = !is_up(records);
   std::set<std::string_view> reported_hosts;
-  for (auto& [target_id, report] : reports_) {
+  // An up daemon's reports take turns, because each may count against its target.
+  auto entry = reports_.upper_bound(last_repeated_target_id_);
+  if (is_down || !lacks_majority_) entry = reports_.begin();
+  for (size_t count = 0; count < reports_.size(); ++count, ++entry) {
+    if (entry == reports_.end()) entry = reports_.begin();
+    auto& [target_id, report] = *entry;
     if (report.withdrawal_count > 0) {
       ++report.withdrawal_count;
-    } else if (is_down) {
-      if (reported_hosts.size() == kMaxReportedHostsWhileDown) continue;
+    } else if (is_down || lacks_majority_) {
+      if (reported_hosts.size() == kMaxRepeatedHostsWhileIsolated) continue;
       if (const fb::Daemon* target = find_daemon(records, target_id))
         reported_hosts.insert(map::to_view(target->host()));
+      last_repeated_target_id_ = target_id;
     }
     send_report(records, target_id, report, now);
   }

@@ -47,8 +47,9 @@ class DaemonNotices {
   static constexpr int kRepeatsPerBeacon = 10;
   // A withdrawal has no effect on the map that could end its repetition.
   static constexpr int kWithdrawalSendCount = 3;
-  // The reports of a down daemon only show that it is isolated, so it repeats those against at most so many hosts.
-  static constexpr size_t kMaxReportedHostsWhileDown = 8;
+  // A daemon that is down or lacks a majority of the witnesses may report all its peers, which rarely counts against
+  // them. So each repetition has only its reports against so many hosts.
+  static constexpr size_t kMaxRepeatedHostsWhileIsolated = 8;
   // So many up daemons of each witness send a beacon with every repetition, so the controller always knows whether some
   // side has a majority.
   static constexpr size_t kFrequentBeaconDaemonCount = 4;
@@ -103,6 +104,7 @@ class DaemonNotices {
 
   DaemonState::BootBlocker find_boot_blocker(const RecordReader& records) const;
   void repeat_own_state(const RecordReader& records, TimePoint now);
+  void repeat_reports(const RecordReader& records, TimePoint now);
   void add_boot(pb::DaemonNotice& notice, EpochNumber previous_up_from_epoch, TimePoint now);
   bool is_beacon_due(const RecordReader& records, TimePoint now);
   void send_report(const RecordReader& records, DaemonId target_id, Report& report, TimePoint now);
@@ -132,6 +134,7 @@ class DaemonNotices {
   int repeats_since_beacon_ = 0;
   std::vector<std::string> addresses_;
   std::map<DaemonId, Report> reports_;
+  DaemonId last_repeated_target_id_ = 0;
   uint64_t report_sequence_ = 0;
 };
 
