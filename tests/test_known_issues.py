@@ -1,4 +1,4 @@
-"""Keeps the rows of docs/known-issues.md and the expected failures in step."""
+"""Keeps the known issues in README.md and the expected failures in step."""
 
 import re
 from pathlib import Path
@@ -9,7 +9,8 @@ NO_TEST = "(no test)"
 
 def read_rows():
     """Returns (id, trigger) for each row that is not a heading."""
-    lines = (TESTS_DIRECTORY.parent / "docs" / "known-issues.md").read_text().splitlines()
+    readme = (TESTS_DIRECTORY.parent / "README.md").read_text()
+    lines = readme.split("\n## Known issues\n")[1].split("\n## ")[0].splitlines()
     rows = [[cell.strip() for cell in line.split("|")[1:3]] for line in lines if line.startswith("|")]
     return [(issue_id, trigger) for issue_id, trigger in rows[2:] if issue_id or not trigger.startswith("**")]
 

@@ -17,7 +17,7 @@ def check_promise(is_kept: bool, description: str) -> None:
 
 
 def mark_known_issue(issue_id: str, reason: str) -> pytest.MarkDecorator:
-    """The test must fail in check_promise(). `issue_id` is the id of a row of docs/known-issues.md."""
+    """The test must fail in check_promise(). `issue_id` is the id of a row of the known issues in README.md."""
     return pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=f"{issue_id}: {reason}")
 
 
