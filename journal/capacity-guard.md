@@ -1,6 +1,6 @@
 # The capacity guard
 
-Status: current.
+Status: its reservations are replaced by [permits](capacity-permits.md), and its summaries by [stored sizes](usage-model-forgot-what-it-knew.md).
 
 ## The problem
 

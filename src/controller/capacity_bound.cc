@@ -10,7 +10,7 @@
 namespace clustermap::controller {
 namespace {
 
-constexpr double kMaxSlack = 1.0 / 8;
+constexpr double kMaxSlack = CapacityBound::kMaxSlack;
 constexpr size_t kMaxPermitCount = 1 << 16;
 // One placement of all affected PGs is faster for a larger request.
 constexpr int kMaxWriteCount = 64;
@@ -135,10 +135,10 @@ bool CapacityBound::can_vary_weights() const {
   });
 }
 
-void CapacityBound::update_pools(const Changes& changes, bool resets_all) {
+void CapacityBound::update_pools(const Changes& changes) {
   std::set<PoolId> ids = changes.pool_ids;
   for (const auto& [id, pool] : pools_) {
-    if (resets_all) ids.insert(id);
+    if (changes.resets_all) ids.insert(id);
   }
   for (const PoolId id : ids) {
     remove_pool(id);
@@ -157,58 +157,43 @@ void CapacityBound::update_pools(const Changes& changes, bool resets_all) {
   }
 }
 
-void CapacityBound::set_inputs(std::shared_ptr<const UsageModel> model, RecordSet records,
-                               std::optional<std::vector<std::string>> changed_keys) {
-  Changes changes = list_changes(records, std::move(changed_keys));
-  const bool has_moved_daemon = !changes.daemon_ids.empty();
-  unanchored_ids_.insert(changes.daemon_ids.begin(), changes.daemon_ids.end());
-  records_ = std::move(records);
+bool CapacityBound::update_state(Changes& changes) {
   thresholds_ = map::read_capacity_thresholds(records_);
-  const map::CapacityState previous_state = std::exchange(state_, map::read_capacity_state(records_));
-  const bool has_new_generation = state_.generation != previous_state.generation;
-  if (!std::ranges::equal(previous_state.get_marked_in_ids(), state_.get_marked_in_ids())) {
-    for (const auto ids : {previous_state.get_marked_in_ids(), state_.get_marked_in_ids()})
+  const map::CapacityState previous = std::exchange(state_, map::read_capacity_state(records_));
+  if (!std::ranges::equal(previous.get_marked_in_ids(), state_.get_marked_in_ids())) {
+    for (const auto ids : {previous.get_marked_in_ids(), state_.get_marked_in_ids()})
       changes.daemon_ids.insert(ids.begin(), ids.end());
   }
+  if (state_.generation != previous.generation) {
+    drop_permits(INT64_MAX, changes);
+    return true;
+  }
   // A shared permit has already charged the candidates of its override.
-  if (!has_new_generation) std::erase_if(changes.pgs, [this](PgId pg) { return override_permits_.contains(pg); });
-  if (has_new_generation) drop_permits(INT64_MAX, changes);
+  std::erase_if(changes.pgs, [this](PgId pg) { return override_permits_.contains(pg); });
+  return false;
+}
 
-  const bool has_new_model = model != model_;
-  bool resets_all = false;
-  if (has_new_model) {
-    const double previous_slack = model_ == nullptr ? kMaxSlack : lower_slack_;
-    set_model(std::move(model), changes);
-    drop_permits(state_.move_time_ms, changes);
-    lower_slack_ = choose_lower_slack(*model_, thresholds_.move_limit_percent, previous_slack);
-    resets_all = lower_slack_ != previous_slack && !has_fixed_weights_;
-    for (auto& [id, anchor] : anchors_) {
-      if (lower_slack_ == previous_slack) break;
-      anchor.has_upper_slack = true;
-      changes.daemon_ids.insert(id);
-    }
-    update_anchors(changes);
+void CapacityBound::update_slack(Changes& changes) {
+  const double slack = choose_lower_slack(*model_, thresholds_.move_limit_percent, lower_slack_);
+  if (std::exchange(lower_slack_, slack) == slack) return;
+  changes.resets_all |= !has_fixed_weights_;
+  for (auto& [id, anchor] : anchors_) {
+    anchor.has_upper_slack = true;
+    changes.daemon_ids.insert(id);
   }
-  const auto previous_ranges = update_ranges(changes.daemon_ids);
-  if (has_new_model || has_new_generation || !changes.pool_ids.empty()) {
-    const bool had_fixed_weights = std::exchange(has_fixed_weights_, !can_vary_weights());
-    resets_all |= had_fixed_weights != has_fixed_weights_;
-  }
-  if (!has_fixed_weights_) {
-    fixed_placements_ = {};
-    if (!resets_all) changes.pgs.merge(find_pgs(previous_ranges));
-  } else if (has_moved_daemon || resets_all || !changes.pool_ids.empty()) {
-    fixed_placements_.update_placements(records_, [this](PoolId id) { return model_->find_pool(id) != nullptr; });
-    for (const auto& [id, placements] : fixed_placements_.get_pools()) {
-      for (uint32_t pg = 0; pg < placements.is_updated.size() && !resets_all && !changes.pool_ids.contains(id); ++pg) {
-        if (placements.is_updated[pg]) changes.pgs.emplace(id, pg);
-      }
+}
+
+void CapacityBound::update_fixed_placements(Changes& changes) {
+  fixed_placements_.update_placements(records_, [this](PoolId id) { return model_->find_pool(id) != nullptr; });
+  for (const auto& [id, placements] : fixed_placements_.get_pools()) {
+    if (changes.resets_all || changes.pool_ids.contains(id)) continue;
+    for (uint32_t pg = 0; pg < placements.is_updated.size(); ++pg) {
+      if (placements.is_updated[pg]) changes.pgs.emplace(id, pg);
     }
   }
-  update_pools(changes, resets_all);
-  if (!resets_all) update_pgs(changes.pgs);
-  if (!has_new_model && !has_new_generation) return;
+}
 
+void CapacityBound::find_exceeding_daemons() {
   exceeding_ids_.clear();
   std::set<DaemonId> narrowed_ids;
   for (const auto& [id, daemon] : model_->daemons) {
@@ -218,8 +203,38 @@ void CapacityBound::set_inputs(std::shared_ptr<const UsageModel> model, RecordSe
     if (model_->is_complete && anchor != anchors_.end() && std::exchange(anchor->second.has_upper_slack, false))
       narrowed_ids.insert(id);
   }
-  const auto wider_ranges = update_ranges(narrowed_ids);
-  if (!has_fixed_weights_) update_pgs(find_pgs(wider_ranges));
+  const auto previous_ranges = update_ranges(narrowed_ids);
+  if (!has_fixed_weights_) update_pgs(find_pgs(previous_ranges));
+}
+
+void CapacityBound::set_inputs(std::shared_ptr<const UsageModel> model, RecordSet records,
+                               std::optional<std::vector<std::string>> changed_keys) {
+  Changes changes = list_changes(records, std::move(changed_keys));
+  const bool has_moved_daemon = !changes.daemon_ids.empty();
+  unanchored_ids_.insert(changes.daemon_ids.begin(), changes.daemon_ids.end());
+  records_ = std::move(records);
+  const bool has_new_generation = update_state(changes);
+  const bool has_new_model = model != model_;
+  if (has_new_model) {
+    set_model(std::move(model), changes);
+    drop_permits(state_.move_time_ms, changes);
+    update_slack(changes);
+    update_anchors(changes);
+  }
+  const auto previous_ranges = update_ranges(changes.daemon_ids);
+  if (has_new_model || has_new_generation || !changes.pool_ids.empty()) {
+    const bool had_fixed_weights = std::exchange(has_fixed_weights_, !can_vary_weights());
+    changes.resets_all |= had_fixed_weights != has_fixed_weights_;
+  }
+  if (!has_fixed_weights_) {
+    fixed_placements_ = {};
+    if (!changes.resets_all) changes.pgs.merge(find_pgs(previous_ranges));
+  } else if (has_moved_daemon || changes.resets_all || !changes.pool_ids.empty()) {
+    update_fixed_placements(changes);
+  }
+  update_pools(changes);
+  if (!changes.resets_all) update_pgs(changes.pgs);
+  if (has_new_model || has_new_generation || !changes.pool_ids.empty()) find_exceeding_daemons();
 }
 
 WeightRanges::Daemon CapacityBound::compute_range(DaemonId id) const {

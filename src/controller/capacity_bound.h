@@ -24,6 +24,9 @@ namespace clustermap::controller {
 // weights. While another pool has data, the weights are *fixed*, and only changes of overrides are permitted.
 class CapacityBound {
  public:
+  // The share of a daemon's weight by which its range starts above it, and at most below it.
+  static constexpr double kMaxSlack = 1.0 / 8;
+
   // `changed_keys` has the keys of placement that were written since the previous call, unless they are unknown.
   void set_inputs(std::shared_ptr<const UsageModel> model, RecordSet records,
                   std::optional<std::vector<std::string>> changed_keys);
@@ -59,14 +62,21 @@ class CapacityBound {
     std::set<DaemonId> daemon_ids{};
     std::set<PgId> pgs{};
     std::set<PoolId> pool_ids{};
+    bool resets_all = false;
   };
 
   Changes list_changes(const RecordSet& records, std::optional<std::vector<std::string>> changed_keys) const;
   void drop_permits(int64_t min_deadline_ms, Changes& changes);
   void set_model(std::shared_ptr<const UsageModel> model, Changes& changes);
+  // Returns whether a new generation has started.
+  bool update_state(Changes& changes);
+  void update_slack(Changes& changes);
+  void update_fixed_placements(Changes& changes);
+  // Also takes the upper slack from them.
+  void find_exceeding_daemons();
   void update_anchors(Changes& changes);
   bool can_vary_weights() const;
-  void update_pools(const Changes& changes, bool resets_all);
+  void update_pools(const Changes& changes);
   void remove_pool(PoolId id);
 
   WeightRanges::Daemon compute_range(DaemonId id) const;
@@ -96,7 +106,7 @@ class CapacityBound {
 
   bool has_fixed_weights_ = false;
   PlacementTable fixed_placements_;  // Only with fixed weights.
-  double lower_slack_ = 0;           // A share of the anchor.
+  double lower_slack_ = kMaxSlack;   // A share of the anchor.
   absl::flat_hash_map<DaemonId, Anchor> anchors_;
   std::set<DaemonId> unanchored_ids_;  // Their weight may have left the slack.
   WeightRanges ranges_;

@@ -70,5 +70,40 @@ TEST(PlacementTableTest, UpdatesByCutoffsEqualANewTable) {
   }
 }
 
+TEST(PlacementTableTest, PlacesFewPgsOfAPoolWithTooFewSitesAfterAReweight) {
+  RecordSet records;
+  const auto put_daemon = [&records](DaemonId id, uint32_t site_index, uint64_t weight) {
+    fb::DaemonT daemon = test::make_daemon(id, 10, 4);
+    daemon.site = "site" + std::to_string(site_index);
+    daemon.weight = weight;
+    test::put_object(records, daemon);
+  };
+  for (DaemonId id = 0; id < kDaemonCount; ++id) put_daemon(id, id / 200, test::kUnitWeight);
+  for (fb::PoolT pool : {test::make_pool(1, kPgCount, 11, 8), test::make_pool(2, kPgCount, 4)}) {
+    pool.placement_version = 2;
+    pool.failure_domain = fb::FailureDomain::Site;
+    test::put_object(records, pool);
+  }
+  PlacementTable table;
+  table.update_placements(records);
+  // Returns the number of PGs that the update has placed.
+  const auto update_table = [&] {
+    const uint64_t previous_count = table.get_computed_count();
+    table.update_placements(records);
+    PlacementTable new_table;
+    new_table.update_placements(records);
+    for (const PoolId id : {1, 2})
+      EXPECT_TRUE(std::ranges::equal(table.get_pool(id).get_daemon_ids(), new_table.get_pool(id).get_daemon_ids()));
+    return table.get_computed_count() - previous_count;
+  };
+  for (const uint64_t weight : {3 * test::kUnitWeight, test::kUnitWeight / 2, uint64_t{0}}) {
+    put_daemon(7, 0, weight);
+    EXPECT_LT(update_table(), kPgCount / 8);
+  }
+  put_daemon(kDaemonCount, 3, 1);
+  EXPECT_EQ(update_table(), 2 * kPgCount);
+  EXPECT_TRUE(table.get_pool(2).is_full(0));
+}
+
 }  // namespace
 }  // namespace clustermap::controller
