@@ -35,8 +35,8 @@ Status store_usage(Transaction& transaction, const Command& command) {
 }
 
 Status validate_usage_value(JsonValue& value) {
-  return value.text.size() <= abi::kMaxValueBytes ? Status()
-                                                  : make_value_error("at most ", abi::kMaxValueBytes, " bytes");
+  if (value.kind == JsonValue::Kind::kString && value.text.size() <= abi::kMaxValueBytes) return {};
+  return make_value_error("a string of at most ", abi::kMaxValueBytes, " bytes");
 }
 
 constexpr ValueType kUsageValue = make_string_type("Text", validate_usage_value);

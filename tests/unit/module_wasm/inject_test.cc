@@ -61,8 +61,8 @@ TEST_F(InjectTest, DivergentResultWritesTheHostsValue) {
   for (const char* stage : {"validate", "dry_run", "apply"}) {
     EXPECT_EQ(run_command(pb::Invocation::APPLY, reweight, {{"kind", "divergent_result"}, {"stage", stage}}),
               "no fault");
-    // With the daemon, its host summary, the totals, its weight index and the placement index.
-    ASSERT_EQ(result.writes_size(), 7);
+    // With the daemon, its host summary, the totals, its weight index, the placement index and the capacity state.
+    ASSERT_EQ(result.writes_size(), 8);
     EXPECT_THAT(result.writes(0).key(), testing::MatchesRegex("a/block/instance/injected/[0-9]+"));
   }
 }
