@@ -25,6 +25,8 @@ a tie, so the first 4,000 reports of a second pass unfiltered. The simulated fle
 
 With three members, 10,000 daemons and 885,000 reports, the last isolated daemon went down 2.8 s after the last report instead of 5.6 s.
 That is one run each on a loaded machine, both with the new library. The controller's main thread was busy 57% of the time.
+With library daemons behind agents and rack relays, all 1,750 isolated ones of 5,000 were down after 5 s. With 6,000, the machine
+starved the daemons' heartbeats in each run, so that size is unconfirmed.
 The simulator's first version probed the witnesses for each report, and stalled for 50 s.
 
 **Cost.** The members' relays still parse every report, and withdrawals are not filtered: a repair sends three for each report. A report may
