@@ -55,6 +55,7 @@ struct StoreHeader {
   std::atomic<int64_t> confirmation_time_ns;
   std::atomic<bool> is_retired;
   std::atomic<bool> is_writer_failing;
+  std::atomic<bool> was_confirmed;  // A writer of release 0.6 leaves it false.
   // The newest epoch is at `sequence` modulo 2. The writer fills the other element, so its death harms no reader.
   alignas(64) std::array<std::array<std::atomic<uint64_t>, std::tuple_size_v<EpochWords>>, 2> epochs;
   std::array<SegmentLayout, kSectionCount> segments;  // Constant.
@@ -135,6 +136,8 @@ void StoreWriter::populate_ahead() {
 void StoreWriter::set_confirmation_time(os::BootClock::time_point time) {
   confirmation_time_ = time;
   if (header_) header_->confirmation_time_ns.store(time.time_since_epoch().count(), std::memory_order_release);
+  if (time == os::BootClock::time_point::min() || std::exchange(was_confirmed_, true)) return;
+  if (header_) header_->was_confirmed = true;
 }
 
 void StoreWriter::set_failing(bool is_failing) const {
@@ -189,6 +192,7 @@ void StoreWriter::start_generation() {
   seal_memory_file(header_file);
   header->magic = kMagic;
   header->is_writer_failing = header_ && header_->is_writer_failing;
+  header->was_confirmed = was_confirmed_;
   header->layout_version = kLayoutVersion;
   header->confirmation_time_ns = confirmation_time_.time_since_epoch().count();
   for (size_t index = 0; index < kSectionCount; ++index) {
@@ -253,6 +257,10 @@ os::BootClock::time_point StoreReader::get_confirmation_time() const {
 bool StoreReader::is_retired() const { return header_->is_retired; }
 
 bool StoreReader::is_writer_failing() const { return header_->is_writer_failing; }
+
+bool StoreReader::was_confirmed() const {
+  return get_confirmation_time() != os::BootClock::time_point::min() || header_->was_confirmed;
+}
 
 uint64_t StoreReader::read_newest_epoch(EpochState& state) const {
   EpochWords words;

@@ -68,6 +68,7 @@ class StoreWriter {
   EpochState state_;
   SectionMask changed_sections_ = 0;  // Since populate_ahead().
   os::BootClock::time_point confirmation_time_ = os::BootClock::time_point::min();
+  bool was_confirmed_ = false;
   std::shared_ptr<const StoreGeneration> generation_;
   std::shared_ptr<StoreHeader> header_;
   std::vector<std::weak_ptr<Segment>> published_segments_;
@@ -97,6 +98,8 @@ class StoreReader {
   bool is_retired() const;
   // See StoreWriter::set_failing(). It keeps its value after the writer's exit.
   bool is_writer_failing() const;
+  // Whether the writer has ever had a confirmation time, even one that it has retracted. Read it before the epoch.
+  bool was_confirmed() const;
   void prefetch_header() const { __builtin_prefetch(header_.get()); }
 
   // Replaces `state` with the newest epoch, reusing its allocations, and returns that epoch's sequence.

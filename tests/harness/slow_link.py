@@ -19,6 +19,7 @@ class SlowLink:
         self.port = port
         self.bytes_per_second = bytes_per_second
         self.max_connection_bytes: int | None = None
+        self.delay_s = 0.0  # After each read.
         self.exhausted_connection_count = 0
         self.forwarded_bytes = 0
         self._counter_lock = threading.Lock()
@@ -57,6 +58,8 @@ class SlowLink:
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             limited_bytes = 0
             while data := source.recv(1 << 16):
+                if self.delay_s:
+                    time.sleep(self.delay_s)
                 if (max_bytes := self.max_connection_bytes) is not None:
                     data = data[: max_bytes - limited_bytes]
                     limited_bytes += len(data)

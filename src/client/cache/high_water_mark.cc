@@ -17,8 +17,15 @@ namespace {
 
 // The values of Record::state. Any other is the hash of a boot id, and stands for an exact mark of a running process.
 constexpr Digest kClosedExactState{};
-constexpr Digest kDeferredState{'a'};
 constexpr Digest kLowerBoundState{'l'};
+constexpr size_t kAgentIdOffset = 8;
+
+// Releases up to 0.6 write that of `agent_id` 0, and read any other as a lower bound.
+Digest make_deferred_state(uint64_t agent_id) {
+  Digest state{'a'};
+  std::memcpy(&state[kAgentIdOffset], &agent_id, sizeof(agent_id));
+  return state;
+}
 
 struct Record {
   EpochNumber epoch = 0;
@@ -56,7 +63,7 @@ bool is_valid(const Record& record) { return record.checksum == compute_checksum
 // `exact_state` is the state that stands for an exact mark.
 Record encode_mark(Mark mark, const Digest& exact_state) {
   Record record{.epoch = mark.epoch, .state = exact_state};
-  if (mark.kind == Mark::Kind::kDeferredToAgent) record.state = kDeferredState;
+  if (mark.kind == Mark::Kind::kDeferredToAgent) record.state = make_deferred_state(mark.agent_id);
   if (mark.kind == Mark::Kind::kLowerBound) record.state = kLowerBoundState;
   record.checksum = compute_checksum(record);
   return record;
@@ -64,7 +71,9 @@ Record encode_mark(Mark mark, const Digest& exact_state) {
 
 Mark decode_mark(const Record& record, const Digest& exact_state) {
   if (record.state == exact_state) return {record.epoch, Mark::Kind::kExact};
-  return {record.epoch, record.state == kDeferredState ? Mark::Kind::kDeferredToAgent : Mark::Kind::kLowerBound};
+  Mark mark{record.epoch, Mark::Kind::kDeferredToAgent};
+  std::memcpy(&mark.agent_id, &record.state[kAgentIdOffset], sizeof(mark.agent_id));
+  return record.state == make_deferred_state(mark.agent_id) ? mark : Mark{record.epoch, Mark::Kind::kLowerBound};
 }
 
 uint64_t generate_copy_id() {
@@ -111,7 +120,9 @@ HighWaterMark::HighWaterMark(const std::filesystem::path& path, std::string_view
     if (!is_new || !is_disk_full(error)) throw;
   }
   if (copy_options) copy_.emplace(path, *copy_options);
+  const uint64_t new_copy_id = copy_id_;
   if (!is_new) load_mark(os::read_file(path));
+  if (copy_ && copy_id_ == new_copy_id) copy_->select_new_file(copy_id_);
   set_mark(mark_);
   if (is_new) {
     flush_update();
@@ -152,6 +163,7 @@ void HighWaterMark::load_mark(const std::string& contents) {
   mark_ = {};
   const FileContents file = decode_contents(contents);
   if (!is_valid(file.record)) return;
+  if (copy_) copy_->open_existing_file(file.copy_id);
   CopyContents copy;
   const bool has_copy =
       copy_ && copy_->try_read_contents(as_writable_bytes(std::span(&copy, 1))) && is_valid(copy.record);
@@ -160,7 +172,7 @@ void HighWaterMark::load_mark(const std::string& contents) {
     mark_ = decode_mark(copy.record, boot_id_hash_);
   } else {
     mark_ = decode_mark(file.record, kClosedExactState);
-    // A deferral outlasts a reboot, because the agent must then have been confirmed after the writer's end.
+    // A deferral outlasts a reboot, because the agent that it names must then have started after the writer's end.
     const bool is_unproven = file.copy_id != 0 && file.writer_boot_id_hash == boot_id_hash_;
     if (is_unproven) mark_.kind = Mark::Kind::kLowerBound;
     // A process of release 0.5 delivered epochs even if it could not change a closed file.
@@ -176,10 +188,14 @@ void HighWaterMark::load_mark(const std::string& contents) {
 void HighWaterMark::take_over_file() {
   // Release 0.5 trusts an open file on the evidence of this one.
   unlink((path_.string() + ".flag").c_str());
+  // This process may run on another host than that agent, whose start then proves nothing about its end.
+  Mark file_mark = mark_;
+  file_mark.agent_id = 0;
+  unwritten_mark_ = file_mark;
   flush_update();
   const int descriptor = file_->get_descriptor();
   if (error_.empty() && fdatasync(descriptor) == 0) return;
-  unwritten_mark_ = mark_;
+  unwritten_mark_ = file_mark;
   if (ftruncate(descriptor, 0) == 0 && fdatasync(descriptor) == 0) return;
   throw ClientError("io_error", "cannot write or truncate " + path_.string() + ": " + std::strerror(errno));
 }

@@ -32,7 +32,7 @@ struct ProvenEpoch {
 struct Mark {
   enum class Kind : uint8_t {
     kExact,            // The application has seen no later epoch.
-    kDeferredToAgent,  // Every later epoch that it has seen came from the host's agent.
+    kDeferredToAgent,  // Every later epoch that it has seen came from the agent `agent_id`.
     kLowerBound,       // It may have seen any later epoch.
   };
 
@@ -42,6 +42,7 @@ struct Mark {
   // that of an earlier cache which this one has replaced.
   bool was_confirmed = false;
   ProvenEpoch proven_epoch{};  // The highest one that is known, which is at most `epoch`.
+  uint64_t agent_id = 0;  // For kDeferredToAgent: the first bytes of the agent's public key, or 0 if it is unknown.
 
   bool operator==(const Mark&) const = default;
 };

@@ -206,18 +206,18 @@ bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale, const ProvenEpoc
   return true;
 }
 
-bool MapCache::try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed) {
+bool MapCache::try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed) {
   const Mark mark = get_mark();
-  const bool is_covered =
-      mark.kind == Mark::Kind::kExact || (mark.kind == Mark::Kind::kDeferredToAgent && was_confirmed);
+  const bool is_covered = mark.kind == Mark::Kind::kExact ||
+                          (mark.kind == Mark::Kind::kDeferredToAgent && mark.agent_id == agent_id && was_confirmed);
   if (epoch < mark.epoch || (is_stale && !is_covered)) return false;
-  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent, mark.was_confirmed, mark.proven_epoch});
+  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent, mark.was_confirmed, mark.proven_epoch, agent_id});
   return true;
 }
 
 void MapCache::confirm_mark() {
   if (const Mark mark = get_mark(); !mark.was_confirmed)
-    mark_.set_mark({mark.epoch, mark.kind, true, mark.proven_epoch});
+    mark_.set_mark({mark.epoch, mark.kind, true, mark.proven_epoch, mark.agent_id});
 }
 
 std::string MapCache::get_error() const {

@@ -62,9 +62,9 @@ class MapCache {
     return try_raise_mark(state.epoch, is_stale, ProvenEpoch::from_state(state));
   }
   // The same before the application follows an agent that holds `epoch`. The mark is then deferred until it is raised.
-  // An agent's cache lags what it has published, so after such a deferral only an agent that `was_confirmed` since its
-  // own start is trusted.
-  bool try_defer_mark_to_agent(EpochNumber epoch, bool is_stale, bool was_confirmed);
+  // After such a deferral, a stale `epoch` is trusted only from the same `agent_id`, and only if that agent
+  // `was_confirmed` since its own start, because its cache lags what it has published.
+  bool try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed);
   // Sets Mark::was_confirmed. Call it once the application has a map that was confirmed since the start.
   void confirm_mark();
   Mark get_mark() const { return mark_.get_mark(); }

@@ -36,10 +36,16 @@ UniqueDescriptor open_own_file(const Path& path, int flags) {
 }  // namespace
 
 MarkCopy::MarkCopy(const Path& mark_path, MarkCopyOptions options)
-    : options_(std::move(options)),
-      mark_path_(std::filesystem::weakly_canonical(mark_path)),
-      path_(options_.directory / make_copy_name(mark_path_)) {
-  open_file(0);
+    : options_(std::move(options)), mark_path_(std::filesystem::weakly_canonical(mark_path)) {}
+
+void MarkCopy::open_existing_file(uint64_t copy_id) {
+  open_file(copy_id, 0);
+  if (get_descriptor() < 0) open_file(0, 0);
+}
+
+void MarkCopy::select_new_file(uint64_t copy_id) {
+  file_.reset();
+  copy_id_ = copy_id;
 }
 
 bool MarkCopy::try_read_contents(std::span<std::byte> contents) const {
@@ -48,7 +54,8 @@ bool MarkCopy::try_read_contents(std::span<std::byte> contents) const {
 
 void MarkCopy::replace_contents(std::span<const std::byte> contents) {
   if (get_descriptor() < 0) {
-    open_file(O_CREAT);
+    open_file(0, O_CREAT | O_EXCL);
+    if (get_descriptor() < 0) open_file(copy_id_, O_CREAT | O_EXCL);
     if (get_descriptor() < 0) return;
     // Shows an operator which cache the file belongs to.
     std::ignore = os::write_within_limit(get_descriptor(), mark_path_.data(), mark_path_.size(), std::ssize(contents));
@@ -63,7 +70,8 @@ void MarkCopy::remove_file() const {
 }
 
 // If a concurrent eviction has the lock, the next process finds no copy.
-void MarkCopy::open_file(int flags) {
+void MarkCopy::open_file(uint64_t copy_id, int flags) {
+  path_ = options_.directory / (make_copy_name(mark_path_) + (copy_id == 0 ? "" : "-" + std::to_string(copy_id)));
   file_.emplace(open_own_file(path_, flags));
   flock(get_descriptor(), LOCK_SH | LOCK_NB);
 }

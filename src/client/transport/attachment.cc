@@ -82,6 +82,12 @@ feed::TimePoint Attachment::get_confirmation_time() const {
   return time == feed::kNeverConfirmed ? time : time + get_clock_offset();
 }
 
+uint64_t Attachment::get_agent_id() const {
+  uint64_t agent_id = 0;
+  link_.claims.public_key.copy(reinterpret_cast<char*>(&agent_id), sizeof(agent_id));
+  return agent_id | 1;
+}
+
 void Attachment::set_epoch_notifications(bool is_enabled) {
   wants_notifications_ = is_enabled;
   send_pending_requests();
@@ -95,7 +101,8 @@ void Attachment::request_history(const pb::HistoryQuery& query) {
 void Attachment::request_namespaces() {
   pb::AttachmentRequest request;
   request.set_get_namespaces(true);
-  if (is_connected()) std::ignore = socket_->try_send_message(request);
+  if (is_connected() && !agent_rejects_namespaces_)
+    link_.has_requested_namespaces |= socket_->try_send_message(request);
 }
 
 void Attachment::send_notice(const pb::DaemonNotice& notice) {
@@ -179,6 +186,7 @@ void Attachment::handle_close(const Error& error) {
   if (socket_ && os::BootClock::now() >= link_.connect_time + kRetryDelay.maximum) failure_count_ = 0;
   close_on_fork_.reset();
   socket_.reset();
+  agent_rejects_namespaces_ = link_.has_requested_namespaces && error.code == ErrorCode::kMalformed;
   unsent_queries_.merge(link_.requested_queries);
   link_ = {};
   const feed::Duration max_delay = kRetryDelay.get_delay(failure_count_);

@@ -87,6 +87,8 @@ class Attachment final : net::LocalSocket::Owner {
   const std::string& get_error() const { return error_; }
   // The agent's epoch when it last ended a connection, or 0 if it named none.
   EpochNumber get_disconnect_epoch() const { return disconnect_epoch_; }
+  // The first bytes of the authenticated agent's public key; never 0. Valid from the call of handle_generation().
+  uint64_t get_agent_id() const;
   // Added to a time of the agent, it gives a time of this process that is not later. Valid while is_connected(); it can
   // grow before a call of handle_store_change().
   feed::Duration get_clock_offset() const { return link_.clock_offset; }
@@ -99,7 +101,7 @@ class Attachment final : net::LocalSocket::Owner {
   void set_epoch_notifications(bool is_enabled);
   // The request is repeated on each new connection until it is answered.
   void request_history(const pb::HistoryQuery& query);
-  // Dropped unless the socket takes it.
+  // Dropped unless the socket takes it, and for an agent of release 0.5, which has ended a connection because of it.
   void request_namespaces();
   // Drops `notice` while disconnected, and while the agent does not read. The sender of a feed::DaemonNotices.
   void send_notice(const pb::DaemonNotice& notice);
@@ -131,6 +133,7 @@ class Attachment final : net::LocalSocket::Owner {
   int failure_count_ = 0;
   std::string error_;
   bool wants_notifications_ = false;
+  bool agent_rejects_namespaces_ = false;  // Until the next connection ends, as it does when the agent is upgraded.
   HistoryQuerySet unsent_queries_;
 
   // The state of one connection.
@@ -150,6 +153,7 @@ class Attachment final : net::LocalSocket::Owner {
     bool needs_generation_answer = false;
     bool needs_generation_request = false;
     bool has_notifications = false;
+    bool has_requested_namespaces = false;
     HistoryQuerySet requested_queries{};
     EpochRange indexed_epochs{};
   };

@@ -1,10 +1,13 @@
 """Programs of earlier releases beside those that renew credentials and ask for verdicts."""
 
+import contextlib
+
 import pytest
 
 from harness import wait_until
 from harness.agents import Host
 from harness.clocks import SteppedClock
+from harness.library import ClientError
 from harness.releases import OLD_PROGRAM, PREVIOUS_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.reporting_fleet import pause_process
 
@@ -63,3 +66,20 @@ def test_old_member_keeps_the_feed_of_an_agent_that_asks_for_a_verdict(create_cl
             reader.wait_for_status(uses_agent=True, is_stale=True)
         reader.wait_for_epoch(epoch)
         assert "code=malformed" not in host.agent.log_file.read_text()
+
+
+def test_fetch_attachments_ends_one_connection_to_an_agent_of_release_0_5(create_cluster, start_program):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "compute", OLD_PROGRAM) as host:
+        host.grant_client("vm")
+        driver = start_program("client-driver")
+        identity = {"config_file": cluster.client_config_file, "key_file": host.key_file, "client_name": "vm"}
+        driver.call_method("open_client", **identity, agent_socket=host.agent.socket_path)
+        wait_until(lambda: driver.call_method("uses_agent"), "the attachment")
+        with contextlib.suppress(ClientError):
+            driver.call_method("fetch_attachments", timeout_ms=6000)
+        states = [status["is_connected"] for status in driver.call_method("get_events")["statuses"]]
+        assert list(zip(states, states[1:])).count((True, False)) <= 1
+        host.agent.stop()
+        host.agent.start()
+        driver.call_method("fetch_attachments", timeout_ms=30_000)

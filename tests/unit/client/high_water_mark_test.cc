@@ -124,12 +124,36 @@ TEST_F(HighWaterMarkDeathTest, OutdatedCopyInOtherSharedMemoryIsNotTrusted) {
   EXPECT_EQ(open_mark("mark").get_mark().kind, kLowerBound);
 }
 
+TEST_F(HighWaterMarkDeathTest, CachesThatAreMountedAtOnePathKeepTheirCopies) {
+  const std::filesystem::path mount_point = disk.get_path() / "cache";
+  for (const EpochNumber epoch : {9, 7}) {
+    crash_at_epoch("cache/mark", epoch);
+    std::filesystem::rename(mount_point, disk.get_path() / std::to_string(epoch));
+  }
+  for (const EpochNumber epoch : {7, 9}) {
+    std::filesystem::rename(disk.get_path() / std::to_string(epoch), mount_point);
+    EXPECT_EQ(open_mark("cache/mark").get_mark(), (Mark{epoch, kExact}));
+    std::filesystem::remove_all(mount_point);
+  }
+  EXPECT_TRUE(list_copies().empty());
+}
+
 TEST_F(HighWaterMarkDeathTest, OnlyADeferralSurvivesAMachineCrash) {
   crash_at_epoch("direct", 7);
   crash_at_epoch("attached", 7, kDeferredToAgent);
   delete_copies();
   EXPECT_EQ(open_mark("direct", "next boot").get_mark(), (Mark{7, kLowerBound}));
   EXPECT_EQ(open_mark("attached", "next boot").get_mark(), (Mark{7, kDeferredToAgent}));
+}
+
+TEST_F(HighWaterMarkDeathTest, InheritedAgentIdDoesNotSurviveAMachineCrash) {
+  const Mark deferred{.epoch = 7, .kind = kDeferredToAgent, .agent_id = 17};
+  open_mark("mark", "boot of the agent's host").set_mark(deferred);
+  crash_after_update("mark", [](HighWaterMark&) {});
+  EXPECT_EQ(open_mark("mark").get_mark(), deferred);
+  crash_after_update("mark", [](HighWaterMark& mark) { mark.set_mark({9, kExact}); });
+  delete_copies();
+  EXPECT_EQ(open_mark("mark", "boot of the agent's host").get_mark(), (Mark{7, kDeferredToAgent}));
 }
 
 }  // namespace

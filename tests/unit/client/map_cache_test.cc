@@ -117,11 +117,13 @@ TEST_F(MapCacheTest, EmptyMarkIsUnknownEvenWithoutASnapshot) {
 
 TEST_F(MapCacheTest, DeferredMarkRequiresAnAgentThatWasConfirmed) {
   publish_deltas(2);
-  ASSERT_TRUE(cache->try_defer_mark_to_agent(3, /*is_stale=*/true, /*was_confirmed=*/false));
+  constexpr uint64_t kAgentId = 17;
+  ASSERT_TRUE(cache->try_defer_mark_to_agent(kAgentId, 3, /*is_stale=*/true, /*was_confirmed=*/false));
   reopen_cache("next boot");
-  EXPECT_FALSE(cache->try_defer_mark_to_agent(4, /*is_stale=*/true, /*was_confirmed=*/false));
-  EXPECT_FALSE(cache->try_defer_mark_to_agent(2, /*is_stale=*/true, /*was_confirmed=*/true));
-  EXPECT_TRUE(cache->try_defer_mark_to_agent(4, /*is_stale=*/true, /*was_confirmed=*/true));
+  EXPECT_FALSE(cache->try_defer_mark_to_agent(kAgentId, 4, /*is_stale=*/true, /*was_confirmed=*/false));
+  EXPECT_FALSE(cache->try_defer_mark_to_agent(kAgentId, 2, /*is_stale=*/true, /*was_confirmed=*/true));
+  EXPECT_FALSE(cache->try_defer_mark_to_agent(kAgentId + 2, 4, /*is_stale=*/true, /*was_confirmed=*/true));
+  EXPECT_TRUE(cache->try_defer_mark_to_agent(kAgentId, 4, /*is_stale=*/true, /*was_confirmed=*/true));
 }
 
 TEST_F(MapCacheTest, CorruptionNeverYieldsWrongOrOlderEpoch) {
