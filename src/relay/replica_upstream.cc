@@ -32,7 +32,8 @@ ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config,
                 .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
       instances_(loop, replica_),
       barrier_timer_(loop),
-      notices_(loop, replica_) {
+      notices_(loop, replica_),
+      peer_history_(loop, replica_) {
   if (!config.canary_socket.empty()) {
     canary_.emplace(loop, config.canary_socket, std::bind_front(&ReplicaUpstream::handle_verdict, this));
     return;
@@ -115,12 +116,19 @@ void ReplicaUpstream::read_history(const pb::HistoryQuery& query, HistoryHandler
   replica_.send_request(std::move(request), [this, query, on_done = std::move(on_done)](pb::ReplicaEvent& reply) {
     if (!reply.has_epochs()) return on_done(Error{parse_error_code(reply.error().code()), reply.error().message()});
     pb::HistoryPage& page = *reply.mutable_epochs();
-    const uint64_t epoch_count = page.deltas_size() + page.rewound_count();
-    if (epoch_count == 0 || gate_.has_passed_epochs(query.first_epoch(), query.first_epoch() + epoch_count - 1)) {
-      return on_done(std::move(page));
-    }
-    canary_->check_page(query, std::move(page), on_done);
+    if (page.oldest_epoch() <= query.first_epoch()) return release_page(query, std::move(page), on_done);
+    peer_history_.read_page(query, [this, query, on_done, page](std::optional<pb::HistoryPage> peer_page) {
+      release_page(query, std::move(peer_page).value_or(page), on_done);
+    });
   });
+}
+
+void ReplicaUpstream::release_page(const pb::HistoryQuery& query, pb::HistoryPage page, const HistoryHandler& on_done) {
+  const uint64_t epoch_count = page.deltas_size() + page.rewound_count();
+  if (epoch_count == 0 || gate_.has_passed_epochs(query.first_epoch(), query.first_epoch() + epoch_count - 1)) {
+    return on_done(std::move(page));
+  }
+  canary_->check_page(query, std::move(page), on_done);
 }
 
 void ReplicaUpstream::forward_notice(const feed::SessionRecord& daemon, const pb::DaemonNotice& notice) {
@@ -157,6 +165,7 @@ void ReplicaUpstream::start_agent_query(const pb::RoutedMessage::Address& gatewa
 }
 
 void ReplicaUpstream::handle_query(const pb::RoutedMessage& message) {
+  if (peer_history_.try_handle_message(message)) return;
   pb::RelayQuery query;
   if (!parse_message(message.payload(), query)) return;
   if (query.clock_probe_ns() != 0) return notices_.answer_clock_probe(message.source(), query.clock_probe_ns());

@@ -5,6 +5,7 @@
 #include "relay/canary_gate.h"
 #include "relay/canary_link.h"
 #include "relay/notice_batcher.h"
+#include "relay/peer_history.h"
 #include "replica_client/instance_reporter.h"
 
 namespace clustermap::relay {
@@ -55,6 +56,8 @@ class ReplicaUpstream final : public feed::Upstream {
   void handle_status();
   void handle_verdict(const CanaryGate::Verdict& verdict);
   void send_read_barrier();
+  // Passes `page` to `on_done` once the canary has checked its epochs.
+  void release_page(const pb::HistoryQuery& query, pb::HistoryPage page, const HistoryHandler& on_done);
   void handle_query(const pb::RoutedMessage& message);
   pb::HeldEpochs poll_held_epochs(const pb::HeldEpochQuery& query);
   pb::RelayAnswer answer_query(const pb::RelayQuery& query);
@@ -72,6 +75,7 @@ class ReplicaUpstream final : public feed::Upstream {
   TokenBucket barrier_bucket_{250, 8};
   net::Timer barrier_timer_;
   NoticeBatcher notices_;
+  PeerHistory peer_history_;
   std::deque<AgentQuerySource> agent_queries_;  // The newest first.
 };
 

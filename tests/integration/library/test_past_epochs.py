@@ -8,8 +8,9 @@ from clustermap.pg_history import DaemonPgs, fetch_past_intervals
 from clustermap.subscriber import Credentials, Sections, Subscriber, SubscriptionError, load_private_key
 from harness import wait_until
 from harness.agents import Host
+from harness.epochs import advance_epoch
 from harness.library import ClientError
-from harness.subscribers import create_daemon
+from harness.subscribers import create_daemon, grant_client
 
 
 def get_oldest_epoch(member):
@@ -109,3 +110,25 @@ def test_python_subscriber(history, monkeypatch, uses_agent):
         expected_pgs = [pg for pg in pgs if daemon_id in placements[pg[1]]["daemons"]]
         assert daemon_pgs.update_map(subscriber) == (expected_pgs, [], [])
         assert daemon_pgs.update_map(subscriber) == ([], [], []) and daemon_pgs.pgs == set(expected_pgs)
+
+
+def test_each_relay_serves_an_epoch_that_only_one_member_retains(create_cluster):
+    cluster = create_cluster(member_count=3)
+    trimming_members = cluster.members[:2]
+    for member in trimming_members:
+        member.terminate()
+        member.write_settings({"replica": {"retained_epochs": 50}, "relay": {"process_count": 1}})
+        cluster.start()
+    credentials = grant_client(cluster, "vm")
+    epoch = advance_epoch(cluster)
+
+    def advance_and_check_trimming():
+        advance_epoch(cluster)
+        return all(member.get(f"/v1/epochs/{epoch}").status == 410 for member in trimming_members)
+
+    wait_until(advance_and_check_trimming, "trimming")
+    expected_hash = cluster.members[2].get(f"/v1/epochs/{epoch}").json["hash"]
+    for member in cluster.members:
+        addresses = [("127.0.0.1", member.subscriber_port)]
+        with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
+            assert subscriber.fetch_past_map(epoch).hash.hex() == expected_hash
