@@ -25,6 +25,21 @@ Severity compute_severity(std::string_view kind, std::string_view state, uint32_
 
 Severity compute_severity(const Entry& entry) { return compute_severity(entry.kind(), entry.state(), entry.lag_ms()); }
 
+// `slowest` is sorted. Returns its last entry if that is current, and otherwise the last of the most frequent kind and
+// state, so that the subscribers of one failed rack hide no failure of another type.
+auto find_entry_to_remove(const google::protobuf::RepeatedPtrField<Entry>& slowest) {
+  auto selected = slowest.end() - 1;
+  if (selected->state() == kCurrentState) return selected;
+  ptrdiff_t max_count = 0;
+  for (auto entry = slowest.begin(); entry != slowest.end(); ++entry) {
+    const ptrdiff_t count = std::ranges::count_if(
+        slowest, [&](const Entry& other) { return other.kind() == entry->kind() && other.state() == entry->state(); });
+    if (count >= max_count) selected = entry;
+    max_count = std::max(max_count, count);
+  }
+  return selected;
+}
+
 }  // namespace
 
 void SubtreeReport::extend_agent_list(const pb::DownstreamReport& report) {
@@ -57,18 +72,22 @@ void add_if_slowest(pb::DeliveryStatus& status, std::string_view kind, std::stri
   auto& slowest = *status.mutable_slowest();
   const bool is_full = slowest.size() == kMaxSlowestCount;
   const Severity severity = compute_severity(kind, state, lag_ms);
-  if (severity <= (is_full ? compute_severity(*slowest.rbegin()) : Severity())) return;
+  if (severity <= (is_full ? compute_severity(*slowest.rbegin()) : Severity())) {
+    const auto is_same_type = [&](const Entry& entry) { return entry.kind() == kind && entry.state() == state; };
+    if (state == kCurrentState || 2 * std::ranges::count_if(slowest, is_same_type) >= kMaxSlowestCount) return;
+  }
   if (std::max({kind.size(), name.size(), state.size()}) > map::kMaxNameBytes) return;
   const auto position =
       std::ranges::find_if(slowest, [&](const Entry& entry) { return entry.kind() == kind && entry.name() == name; });
   if (position != slowest.end() && compute_severity(*position) >= severity) return;
-  Entry& entry = position != slowest.end() ? *position : is_full ? *slowest.rbegin() : *slowest.Add();
+  Entry& entry = position != slowest.end() ? *position : *slowest.Add();
   entry.set_kind(std::string(kind));
   entry.set_name(std::string(name));
   entry.set_lag_ms(lag_ms);
   entry.set_state(std::string(state));
   std::sort(slowest.pointer_begin(), slowest.pointer_end(),
             [](const Entry* left, const Entry* right) { return compute_severity(*left) > compute_severity(*right); });
+  if (slowest.size() > kMaxSlowestCount) slowest.erase(find_entry_to_remove(slowest));
 }
 
 void merge_slowest(pb::DeliveryStatus& sum, const pb::DeliveryStatus& term) {

@@ -17,6 +17,8 @@ constexpr Duration kOverdueProbeAge = 100ms;
 // The latest sample counts as current for this long, or for its own delay.
 constexpr Duration kMinSampleLifetime = 200ms;
 constexpr Duration kWorstSampleLifetime = 3s;
+// The quantiles describe the epochs of this period. An older one was sampled when its probe became overdue.
+constexpr Duration kMaxAnswerSampleDelay = 10s;
 constexpr int kMeanDelaySampleCount = 16;
 constexpr size_t kMaxReceiptTimeCount = 1 << 15;
 
@@ -109,7 +111,7 @@ void DeliveryMonitor::handle_report(Downstream& downstream, EpochNumber epoch, T
   state.latest_sample = {delay, now + std::max(delay, kMinSampleLifetime)};
   if (delay >= state.worst_sample.get_delay(now)) state.worst_sample = {delay, now + kWorstSampleLifetime};
   if (!state.receipt_times) return;
-  add_to_histogram(downstream, now);
+  if (!state.is_overdue || delay <= kMaxAnswerSampleDelay) add_to_histogram(downstream, now);
   // The report's way back is no part of the delay of the subscribers below a relay.
   const Duration one_way_delay =
       std::max(now - state.receipt_times->second - context_.host.get_min_round_trip_time(downstream) / 2, Duration());
@@ -124,6 +126,7 @@ void DeliveryMonitor::add_subtree_delays(Downstream& relay, const pb::DeliverySt
 }
 
 // A stalled downstream gets no further probe, so without these samples it would count less than a prompt one.
+// That one is sampled only after a new epoch, so the same holds for each repetition here.
 void DeliveryMonitor::sample_overdue_probes(TimePoint now) {
   for (Downstream& downstream : probed_) {
     DeliveryState& state = downstream.delivery;
@@ -134,8 +137,9 @@ void DeliveryMonitor::sample_overdue_probes(TimePoint now) {
       sample_queueing_delay(downstream, now);
     }
     if (!is_repeated) continue;
-    state.sample_time = now;
-    if (state.receipt_times) add_to_histogram(downstream, now);
+    const TimePoint previous_time = std::exchange(state.sample_time, now);
+    const bool has_new_epoch = !receipts_.empty() && receipts_.back().time > previous_time;
+    if (state.receipt_times && (previous_time == state.probe_time || has_new_epoch)) add_to_histogram(downstream, now);
   }
 }
 
@@ -159,6 +163,8 @@ Duration DeliveryMonitor::get_current_delay(const Downstream& downstream, TimePo
   if (downstream.probe_hook.is_linked()) {
     oldest_time = std::min(oldest_time, state.receipt_times ? state.receipt_times->first : state.probe_time);
   }
+  // A long delay is not renewed while no epoch follows.
+  if (!downstream.probe_hook.is_linked() && now >= state.answer_time + kWorstSampleLifetime) return now - oldest_time;
   return std::max(now - oldest_time, state.latest_sample.get_delay(now));
 }
 

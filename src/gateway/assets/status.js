@@ -8,8 +8,10 @@ const EPOCH_COUNT = 5;
 const MAX_ROW_COUNT = 200;
 const MAX_PG_COUNT = 50;
 // Worst first, so that many degraded PGs hide no inactive one.
-const PG_STATE_FILTERS = ["inactive,below_min_size", "unreported", "degraded"];
+const PG_STATE_FILTERS = ["inactive", "below_min_size", "unreported", "degraded"];
 const MAX_COMMAND_CHARACTERS = 2000;
+// Exceeds the number of faults before commit that a member retains.
+const MAX_FAULT_COUNT = 300;
 
 // What was loaded for each open details element, by its key.
 const detailContents = new Map();
@@ -85,13 +87,19 @@ async function fetchPgs() {
   return {items: [...pgsByName.values()]};
 }
 
-// The newest fault of a rare cause may be older than the page.
+// The newest fault of a rare cause or principal may be older than the page.
 async function fetchFaults() {
   const page = await fetchJson(`/v1/faults?limit=${getFaultLimit()}`);
   const isMissing = (id) => !page.items.some((fault) => fault.id === id) && !isFaultKnown({id});
   const missingIds = page.groups?.map((group) => group.latest_id).filter(isMissing) ?? [];
   const answers = await Promise.all(missingIds.map((id) => fetchJson(`/v1/faults/${id}`)));
-  return {...page, olderItems: answers.flatMap((answer) => answer.item ?? [])};
+  const olderItems = answers.flatMap((answer) => answer.item ?? []);
+  if (page.items && hasFaultGap(page)) {
+    const listedCauses = new Set(page.items.map(makeCauseKey));
+    const {items = []} = await fetchJson(`/v1/faults?limit=${MAX_FAULT_COUNT}`);
+    olderItems.push(...items.filter((fault) => !listedCauses.has(makeCauseKey(fault))));
+  }
+  return {...page, olderItems};
 }
 
 function createRemainder(count) {
@@ -161,15 +169,17 @@ function createHealth(status) {
   return [createTable(["Warning", "Cause", "Remedy"], rows, "No warnings.")];
 }
 
+const formatDaemonIds = (ids) => ids.length === 0 ? "" : `${ids.length === 1 ? "daemon" : "daemons"} ${ids.join(", ")}`;
+
 function createPgs({items, emptyText = "None."}) {
   const rows = items.slice(0, MAX_PG_COUNT).map((item) => [
     `${item.pool} ${item.pg}`,
     createLabel(item.state === "inactive" || item.below_min_size ? "bad" : "warning",
       `${item.state}${item.below_min_size ? ", below min_size" : ""}`),
-    formatTime(item.since_ms), item.blocked_by.join(", "), item.reason ?? "", item.complete_daemons.join(", "),
+    formatTime(item.since_ms), formatDaemonIds(item.blocked_by), item.reason ?? "", formatDaemonIds(item.complete_daemons),
   ]);
   return [
-    createTable(["PG", "State", "Since", "Blocked by", "Cause", "Complete copies"], rows, emptyText),
+    createTable(["PG", "State", "Since", "Blocked by", "Cause", "Complete on"], rows, emptyText),
     items.length > MAX_PG_COUNT ? createLabel("muted", `The first ${MAX_PG_COUNT} are shown; run clustermapctl pg list.`) : "",
   ];
 }
@@ -241,6 +251,7 @@ function describeFaultedCommand(fault) {
   return fault.body;
 }
 
+const makeCauseKey = (fault) => JSON.stringify([fault.stage, fault.fault, fault.function, fault.principal]);
 const getFaultLimit = () => faultsByCause.size === 0 ? MAX_ROW_COUNT : 50;
 const isFaultKnown = (fault) => [...faultsByCause.values()].some(({ids}) => ids.has(fault.id));
 
@@ -255,7 +266,7 @@ function hasFaultGap(faults) {
 function createFaults(faults) {
   hasSkippedFaults ||= hasFaultGap(faults);
   for (const fault of [...faults.items, ...faults.olderItems]) {
-    const cause = JSON.stringify([fault.stage, fault.fault, fault.function, fault.principal]);
+    const cause = makeCauseKey(fault);
     const {latest, ids} = faultsByCause.get(cause) ?? {latest: fault, ids: new Set()};
     faultsByCause.set(cause, {latest: fault.timestamp_ms > latest.timestamp_ms ? fault : latest, ids: ids.add(fault.id)});
   }

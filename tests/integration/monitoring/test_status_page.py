@@ -13,6 +13,8 @@ from selenium.webdriver.common.keys import Keys
 
 from harness import wait_until
 from harness.agents import Host
+from harness.epochs import advance_epoch
+from harness.known_issues import is_reached_within
 from harness.load import BackgroundLoad
 from harness.reporting_fleet import ReportingFleet
 from harness.restores import restore_cluster, save_backup
@@ -275,3 +277,58 @@ def test_page_shows_what_blocks_a_pg_a_deleted_record_and_a_rare_fault(create_cl
         browser.find_element(By.ID, "epoch-number").send_keys(f"{epoch}\n")
         press_enter(browser, f"epoch:{epoch}")
         wait_for_text(browser, "epochs", "delete override a 0")
+
+
+def test_page_shows_a_rare_sender_of_a_frequent_fault_and_names_complete_daemons(create_cluster, browser):
+    cluster = create_cluster("clustermapd-faults", member_count=1)
+    poison = {"type": "blocklist.add", "address": "192.0.2.1", "inject": {"kind": "throw", "stage": "validate"}}
+    cluster.members[0].send_command(poison, token=create_token(cluster, "rare-sender", "admin"))
+    while len(cluster.members[0].get("/v1/faults?limit=1000").json["items"]) <= 210:
+        cluster.members[0].send_command(poison)
+    with contextlib.closing(ReportingFleet(cluster)) as fleet:
+        fleet.start_reports()
+        fleet.pgs = [{"pool_id": 1, "state": "DEGRADED", "complete_daemon_ids": [0]}]
+        open_page(browser, cluster)
+        wait_for_text(browser, "faults", "rare-sender")
+        wait_for_text(browser, "pgs", "daemon 0")
+
+
+def test_page_lists_an_inactive_pg_before_many_that_are_below_min_size(create_cluster, browser):
+    cluster = create_cluster(member_count=1)
+    with contextlib.closing(ReportingFleet(cluster)) as fleet:
+        fleet.start_reports()
+        for name, pg_count, daemon_ids in (("b", 64, [0, 3, 4]), ("c", 1, [0, 1, 2])):
+            pool = {"type": "pool.create", "name": name, "pg_count": pg_count, "size": 3, "force": True}
+            override = {"type": "override.set", "pool": name, "daemons": daemon_ids, "force": True}
+            overrides = [override | {"pg": pg} for pg in range(pg_count)]
+            cluster.apply_command({"type": "batch", "commands": [pool, *overrides]})
+        fleet.silent_ids = {3, 4}
+        for daemon_id in fleet.silent_ids:
+            cluster.apply_command({"type": "daemon.mark_down", "id": daemon_id, "force": True})
+        degraded = {"pool_id": 2, "state": "DEGRADED", "complete_daemon_ids": [0]}
+        fleet.pgs = [*fleet.pgs, *(degraded | {"pg": pg} for pg in range(64)), {"pool_id": 3, "state": "INACTIVE"}]
+        open_page(browser, cluster)
+        wait_for_text(browser, "pgs", "b 0 degraded, below min_size")
+        wait_for_text(browser, "pgs", "c 0 inactive")
+
+
+def test_paused_agent_of_an_idle_cluster_distorts_no_quantile_and_recovers(create_cluster, browser):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    with Host(cluster, "prompt") as prompt_host, Host(cluster, "paused") as paused_host:
+        prompt_host.attach_client("vm0")
+        paused_host.attach_client("vm1")
+        open_page(browser, cluster)
+        paused_host.agent.send_signal(signal.SIGSTOP)
+
+        def get_lag_ms():
+            slowest = member.get("/v1/propagation").json["slowest"]
+            return max((item["lag_ms"] for item in slowest if item["name"] == "paused"), default=0)
+
+        # An epoch has no probe if it closely follows another.
+        wait_until(lambda: advance_epoch(cluster) and get_lag_ms() > 250, "an unanswered probe")
+        wait_until(lambda: get_lag_ms() > 15_000, "a lag beyond the period of the quantiles")
+        assert member.get("/v1/propagation").json["p99_ms"] == 0
+        wait_until(lambda: "at p50" not in browser.find_element(By.ID, "propagation").text, "no quantile on the page")
+        paused_host.agent.send_signal(signal.SIGCONT)
+        assert is_reached_within(lambda: get_lag_ms() < 250, 12)

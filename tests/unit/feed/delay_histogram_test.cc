@@ -47,5 +47,18 @@ TEST(DeliveryStatusTest, KeepsTheTenSlowestDownstreamsOnceEach) {
   EXPECT_EQ(status.slowest(9).name(), "20");
 }
 
+TEST(SlowestListTest, FailedRackHidesNoLaggingHost) {
+  for (const uint32_t lagging_index : {0, 40}) {
+    pb::DeliveryStatus status;
+    for (uint32_t index = 0; index <= 40; ++index) {
+      if (index == lagging_index) add_if_slowest(status, "agent", "slow-host", 900);
+      add_if_slowest(status, index % 4 == 0 ? "agent" : "daemon", std::to_string(index), 60'000 + index, "unavailable");
+    }
+    ASSERT_EQ(status.slowest_size(), 10);
+    EXPECT_EQ(status.slowest(0).name(), "40");
+    EXPECT_EQ(status.slowest(9).name(), "slow-host");
+  }
+}
+
 }  // namespace
 }  // namespace clustermap::feed
