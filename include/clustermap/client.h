@@ -29,10 +29,11 @@ struct EpochUpdate {
   ClusterMap map;
   ClusterMap previous_map;  // That of the previous update; epoch 0 in the first.
   // Epochs may have been skipped and any record may have changed. The fields below are then not set.
-  // Without it they list every difference from `previous_map`, which on a filtered host may be several epochs older.
+  // Without it, `previous_map` is the preceding epoch, or on a filtered host no epoch since has changed this client's
+  // sections. list_attribute_changes() has the attributes that a daemon inherits.
   bool has_gap = false;
-  std::vector<DaemonId> changed_daemon_ids{};
-  std::vector<PoolId> changed_pool_ids{};  // Includes pools whose overrides or acting sets changed.
+  std::vector<DaemonId> changed_daemon_ids{};  // Includes tombstones, alive confirmations and own attributes.
+  std::vector<PoolId> changed_pool_ids{};      // Includes overrides, acting sets, snapshot ids and attributes.
   bool has_access_changes = false;
 };
 

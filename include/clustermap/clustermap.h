@@ -171,6 +171,8 @@ void clustermap_release_map(clustermap_map* map);
 
 /* 0 before the first map. */
 uint64_t clustermap_get_epoch(const clustermap_map* map);
+/* A sum of clustermap_section values. After a grant has widened, a later map of the same epoch may have more. */
+uint32_t clustermap_get_sections(const clustermap_map* map);
 /* Either of the two buffers, of CLUSTERMAP_HASH_SIZE bytes, may be NULL. An absent hash is all zeros. */
 void clustermap_get_hashes(const clustermap_map* map, uint8_t* hash, uint8_t* parent_hash);
 

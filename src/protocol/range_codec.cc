@@ -28,10 +28,11 @@ std::optional<std::string_view> take_bytes(std::string_view& input, size_t byte_
 // Appends to an encoded EpochDelta, without a message for each write.
 class DeltaBuilder {
  public:
-  DeltaBuilder(const RecordSet& base, std::string header) : base_(base), bytes_(std::move(header)) {}
+  DeltaBuilder(const RecordSet& base, std::string header, bool skips_epochs)
+      : base_(base), bytes_(std::move(header)), skips_epochs_(skips_epochs) {}
 
   void add_write(std::string_view key, std::optional<std::string_view> value) {
-    if (base_.find_record(key) != value) append_write(key, value);
+    if (base_.find_record(key) != value || may_be_reverted(key)) append_write(key, value);
   }
 
   // Returns false unless the base has a value with all of the words in `word_mask`.
@@ -42,13 +43,16 @@ class DeltaBuilder {
     for (; word_mask != 0; word_mask &= word_mask - 1, words.remove_prefix(kWordBytes)) {
       std::memcpy(value_.data() + std::countr_zero(word_mask) * kWordBytes, words.data(), kWordBytes);
     }
-    if (value_ != *base_value) append_write(key, value_);
+    if (value_ != *base_value || may_be_reverted(key)) append_write(key, value_);
     return true;
   }
 
   Delta take_delta() const { return Delta::parse_bytes(bytes_).value(); }
 
  private:
+  // Such a write is kept even if it changes nothing, so that subscribers learn that a skipped epoch had another value.
+  bool may_be_reverted(std::string_view key) const { return skips_epochs_ && get_section(key) != Section::kAccess; }
+
   void append_write(std::string_view key, std::optional<std::string_view> value) {
     protozero::pbf_writer delta_writer(bytes_);
     protozero::pbf_writer writer(delta_writer, pb::EpochDelta::kWritesFieldNumber);
@@ -58,6 +62,7 @@ class DeltaBuilder {
 
   const RecordSet& base_;
   std::string bytes_;
+  bool skips_epochs_;
   std::string value_;
 };
 
@@ -173,7 +178,7 @@ Result<Delta> decode_range(const EpochState& base, const pb::RangeDelta& range, 
   header.set_proof(range.proof());
   header.add_omitted_digests(range.omitted_digest());
   if (interest.get_id() != base.interest->get_id()) *header.mutable_interest() = encode_interest(interest);
-  DeltaBuilder builder(base.records, header.SerializeAsString());
+  DeltaBuilder builder(base.records, header.SerializeAsString(), range.epoch() > base.epoch + 1);
   if (Status status = add_client_writes(builder, base, range, interest); !status) return status.error();
   if (Status status = add_common_changes(builder, range.common_changes()); !status) return status.error();
   return builder.take_delta();

@@ -1,6 +1,7 @@
 """A subscription to the map, on libclustermap."""
 
 import collections
+import contextlib
 import ctypes
 import enum
 import itertools
@@ -25,6 +26,7 @@ from clustermap.interrupts import call_with_visitor, run_atomically
 __all__ = ["Credentials", "Sections", "Subscriber", "SubscriptionError", "Update", "load_private_key"]
 
 _SEED_SIZE = 32
+_MAX_UNREAD_UPDATE_COUNT = 1024
 _FINAL_CODES = {"unauthenticated", "revoked", "blocklisted", "forbidden", "wrong_cluster", "unsupported_version"}
 # These are final only as a relay's refusal. As the result of a verification, another relay may do better.
 _FINAL_REFUSAL_CODES = {"malformed", "hash_mismatch"}
@@ -76,7 +78,10 @@ class Sections(enum.IntFlag):
 
 @dataclass(frozen=True)
 class Update:
-    """A verified epoch. In `writes`, None deletes a record. A snapshot lists all records and may skip epochs."""
+    """A verified epoch. In `writes`, None deletes a record. A snapshot lists all records and may skip epochs.
+
+    It repeats the previous update's epoch if the sections of a widened grant arrive later than that epoch.
+    """
 
     epoch: int
     hash: bytes
@@ -188,25 +193,23 @@ class Subscriber:
 
     def is_stale(self) -> bool:
         """If this is false, `state` has every epoch that was acknowledged more than 3 s ago."""
-        if not self._client or self._library.clustermap_is_stale(self._client):
+        if not self._client:
+            return True
+        self._process_events(0)
+        self._limit_unread_updates()
+        if self._library.clustermap_is_stale(self._client):
             return True
         # An agent's store advances between calls.
-        newest_map = native.Map()
-        self._library.clustermap_get_map(self._client, ctypes.byref(newest_map))
-        try:
-            newest_epoch = self._library.clustermap_get_epoch(ctypes.byref(newest_map))
-            if newest_epoch > self.state.epoch:
+        with self._hold_newest_map() as newest_map:
+            if self._is_newer_map(newest_map):
                 self._process_events(0)
-            if newest_epoch > self.state.epoch:
-                self._library.clustermap_copy_map(ctypes.byref(newest_map), ctypes.byref(self._pending_map))
-                self._install_pending_map()
-        finally:
-            self._library.clustermap_release_map(ctypes.byref(newest_map))
+            self._install_map(newest_map)
+        self._limit_unread_updates()
         return False
 
     def receive_update(self, timeout_s: float = math.inf) -> Update | None:
         """Returns the next update, or None after `timeout_s`."""
-        if not self._wait_until_queued(self._returned_epoch + 1, timeout_s):
+        if not self._wait_until_queued(0, timeout_s):
             return None
         return self._take_updates(1)[0]
 
@@ -229,7 +232,7 @@ class Subscriber:
         self.wait_for_result(
             lambda client: int(self._library.clustermap_fetch_past_map(client, *arguments)), epoch, timeout_s
         )
-        state = MapState(self.state.sections)
+        state = MapState(self._get_sections(past_map))
         try:
             state.apply_update(self._read_update(past_map, past_map))
         finally:
@@ -256,21 +259,35 @@ class Subscriber:
                 message = f"no result for epoch {epoch} in {timeout_s} s"
                 raise TimeoutError(message + self._timeout_suffix) from self.last_error
             self._process_events(min(remaining_s, 60))
+            self._limit_unread_updates()
         check_result(error)
 
     def _wait_until_queued(self, epoch: int, timeout_s: float) -> bool:
         deadline = time.monotonic() + timeout_s
-        while self.state.epoch < epoch:
+        while not self._updates or self.state.epoch < epoch:
             self._raise_refusal()
             self._process_events(min(max(deadline - time.monotonic(), 0), 60))
-            if self.state.epoch < epoch and not self._refusal and time.monotonic() >= deadline:
-                return False
+            if not self._refusal and time.monotonic() >= deadline:
+                return bool(self._updates) and self.state.epoch >= epoch
         return True
 
     def _take_updates(self, count: int) -> list[Update]:
         updates = list(itertools.islice(self._updates, count))
         run_atomically(partial(setattr, self, "_returned_epoch", updates[-1].epoch), *[self._updates.popleft] * count)
         return updates
+
+    def _limit_unread_updates(self) -> None:
+        """For the calls that return no update. A snapshot replaces the queue once that exceeds the limit."""
+        if len(self._updates) > _MAX_UNREAD_UPDATE_COUNT:
+            self._updates = collections.deque([self._read_update(self._map, self._map)])
+
+    def _get_sections(self, native_map: native.Map) -> Sections:
+        return Sections(self._library.clustermap_get_sections(ctypes.byref(native_map)))
+
+    def _is_newer_map(self, native_map: native.Map) -> bool:
+        epoch: int = self._library.clustermap_get_epoch(ctypes.byref(native_map))
+        has_other_sections = epoch == self.state.epoch > 0 and self._get_sections(native_map) != self.state.sections
+        return epoch > self.state.epoch or has_other_sections
 
     def _require_open(self) -> None:
         if not self._client:
@@ -284,9 +301,9 @@ class Subscriber:
     def _process_events(self, timeout_s: float) -> None:
         self._require_open()
         # The descriptor does not signal the updates that an interrupted call has left.
-        previous_epoch = self.state.epoch
+        previous_count = len(self._updates)
         self._install_queued_maps()
-        self._poller.poll(0 if self.state.epoch > previous_epoch else math.ceil(timeout_s * 1000))
+        self._poller.poll(0 if len(self._updates) > previous_count else math.ceil(timeout_s * 1000))
         check_result(self._library.clustermap_process_events(self._client))
         self._install_queued_maps()
 
@@ -305,14 +322,33 @@ class Subscriber:
             self._install_pending_map()
         while self._library.clustermap_take_update(self._client, ctypes.byref(self._pending_map)) == native.OK:
             self._install_pending_map()
+        # The library queues each epoch once, even if its sections change.
+        with self._hold_newest_map() as newest_map:
+            if self._library.clustermap_get_epoch(ctypes.byref(newest_map)) == self.state.epoch:
+                self._install_map(newest_map)
+
+    @contextlib.contextmanager
+    def _hold_newest_map(self) -> Iterator[native.Map]:
+        newest_map = native.Map()
+        try:
+            self._library.clustermap_get_map(self._client, ctypes.byref(newest_map))
+            yield newest_map
+        finally:
+            self._library.clustermap_release_map(ctypes.byref(newest_map))
+
+    def _install_map(self, new_map: native.Map) -> None:
+        if self._is_newer_map(new_map):
+            self._library.clustermap_copy_map(ctypes.byref(new_map), ctypes.byref(self._pending_map))
+            self._install_pending_map()
 
     def _install_pending_map(self) -> None:
         """Applies it to `state` and queues its update, unless it is old. After an exception, it is still pending."""
         new_map = self._pending_map
-        if self._library.clustermap_get_epoch(ctypes.byref(new_map)) > self.state.epoch:
+        if self._is_newer_map(new_map):
             update = self._read_update(self._map, new_map)
             steps = _list_update_steps(self.state, update)
             steps.append(partial(self._updates.append, update))
+            steps.append(partial(setattr, self.state, "sections", self._get_sections(new_map)))
             steps += [partial(setattr, self, "_map", new_map), self._make_release_step(self._map)]
         else:
             steps = [self._make_release_step(new_map)]

@@ -101,6 +101,10 @@ void clustermap_release_map(clustermap_map* map) { get_stored_map(map).~ClusterM
 
 uint64_t clustermap_get_epoch(const clustermap_map* map) { return get_stored_map(map).get_epoch(); }
 
+uint32_t clustermap_get_sections(const clustermap_map* map) {
+  return get_stored_map(map).get_state().contents.sections;
+}
+
 void clustermap_get_hashes(const clustermap_map* map, uint8_t* hash, uint8_t* parent_hash) {
   const EpochState& state = get_stored_map(map).get_state().contents;
   copy_hash(state.hash, hash);
@@ -283,6 +287,13 @@ clustermap_error clustermap_visit_changes(const clustermap_map* previous_map, co
   }
   // A delta from an agent has only keys.
   const ClusterMap::State& state = get_stored_map(map).get_state();
+  const EpochState& previous = get_stored_map(previous_map).get_state().contents;
+  if (state.contents.epoch != previous.epoch + 1) {
+    for (const Delta::Write& write : state.delta->get_writes()) {
+      if (previous.records.find_record(write.key) == state.contents.records.find_record(write.key))
+        return report_error(CLUSTERMAP_NOT_FOUND, "an epoch between previous_map and map has a reverted change");
+    }
+  }
   for (const Delta::Write& write : state.delta->get_writes()) {
     visit_record(visitor, context, write.key, state.contents.records.find_record(write.key));
   }

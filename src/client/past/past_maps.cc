@@ -18,6 +18,10 @@ ClusterMap select_sections(const ClusterMap& map, SectionMask sections) {
   if (map.get_state().contents.sections == sections) return map;
   const auto state = std::make_shared<ClusterMap::State>(map.get_state());
   state->contents.sections = sections;
+  // No delta would update the records of the other sections.
+  for (const Section section : {Section::kTopology, Section::kPools, Section::kAccess}) {
+    if ((sections & to_mask(section)) == 0) state->contents.records.copy_section(section, RecordSet());
+  }
   return ClusterMap(state);
 }
 
@@ -197,7 +201,7 @@ Status PastMaps::Reconstruction::handle_rewind_page(const pb::HistoryPage& page)
   has_tried_rewind_ = true;
   if (!rewinder_) {
     if (page.deltas().empty()) return make_missing_epoch_error(page);
-    rewinder_.emplace(page.deltas(0), request_.sections, later_map_);
+    rewinder_.emplace(page.deltas(0), request_.sections, select_sections(later_map_, request_.sections));
     return {};
   }
   // The epochs that release 0.1 stored have no previous records, and are reached by deltas alone.

@@ -32,7 +32,7 @@ class PastMaps {
     std::vector<PgId> placed_pgs{};  // Those whose intervals `visit_map` computes.
     EpochNumber first_visited_epoch = 0;
     uint32_t max_visits_per_page = UINT32_MAX;  // Bounds the time for which a page occupies the event loop.
-    SectionMask sections = kPublishedSections;  // The maps may be incomplete or outdated in the others.
+    SectionMask sections = kPublishedSections;  // The maps have no records of the others.
   };
   using QuerySender = std::function<void(const pb::HistoryQuery&)>;
 

@@ -4,7 +4,10 @@
 #include <set>
 
 #include "client/index/map_state.h"
+#include "map/alive_epochs.h"
+#include "map/attributes.h"
 #include "map/keys.h"
+#include "map/snapshots.h"
 
 namespace clustermap::client {
 namespace {
@@ -16,17 +19,45 @@ void collect_id(std::set<uint32_t>& ids, std::string_view key, std::string_view 
   if (std::from_chars(key.data() + prefix.size(), key.data() + key.size(), id).ec == std::errc()) ids.insert(id);
 }
 
+// Inserts the daemons whose confirmations differ in the alive group `key`.
+void collect_alive_ids(std::set<DaemonId>& ids, std::string_view key, const EpochUpdate& update) {
+  const auto find_group = [key](const ClusterMap& cluster_map) {
+    return map::find_decoded<fb::AliveGroup>(cluster_map.get_state().contents.records, key);
+  };
+  const fb::AliveGroup* previous_group = find_group(update.previous_map);
+  const fb::AliveGroup* group = find_group(update.map);
+  const DaemonId first_id = map::parse_key_number(key);
+  for (uint32_t offset = 0; offset < map::kAliveGroupSize; ++offset) {
+    const DaemonId id = first_id + offset;
+    if (map::get_alive_through_epoch(previous_group, id) != map::get_alive_through_epoch(group, id)) ids.insert(id);
+  }
+}
+
+// A range delta has only the final state of each record that its epochs wrote, so any of its writes may hide another.
+bool may_hide_changes(const ClusterMap& previous_map, const ClusterMap& current_map) {
+  if (!is_successor(previous_map, current_map)) return true;
+  const auto writes = current_map.get_state().delta->get_writes();
+  return current_map.get_epoch() != previous_map.get_epoch() + 1 && writes.begin() != writes.end();
+}
+
 EpochUpdate make_update(const ClusterMap& previous_map, const ClusterMap& current_map) {
   EpochUpdate update{
-      .map = current_map, .previous_map = previous_map, .has_gap = !is_successor(previous_map, current_map)};
+      .map = current_map, .previous_map = previous_map, .has_gap = may_hide_changes(previous_map, current_map)};
   if (update.has_gap) return update;
   std::set<DaemonId> daemon_ids;
   std::set<PoolId> pool_ids;
   for (const Delta::Write& write : current_map.get_state().delta->get_writes()) {
-    collect_id(daemon_ids, write.key, map::kDaemonPrefix);
-    collect_id(pool_ids, write.key, map::kPoolPrefix);
-    collect_id(pool_ids, write.key, map::kOverridePrefix);
-    collect_id(pool_ids, write.key, map::kActingGroupPrefix);
+    for (const std::string_view prefix : {map::kDaemonPrefix, map::kTombstonePrefix})
+      collect_id(daemon_ids, write.key, prefix);
+    for (const std::string_view prefix : {map::kPoolPrefix, map::kOverridePrefix, map::kActingGroupPrefix,
+                                          map::kSnapshotCounterPrefix, map::kRemovedSnapshotPrefix})
+      collect_id(pool_ids, write.key, prefix);
+    if (write.key.starts_with(map::kAliveGroupPrefix)) collect_alive_ids(daemon_ids, write.key, update);
+    if (write.key.starts_with(map::kAttributePrefix)) {
+      const std::string_view scope = write.key.substr(map::kAttributePrefix.size());
+      collect_id(daemon_ids, scope, "daemon:");
+      collect_id(pool_ids, scope, "pool:");
+    }
     update.has_access_changes |= get_section(write.key) == Section::kAccess;
   }
   update.changed_daemon_ids.assign(daemon_ids.begin(), daemon_ids.end());

@@ -309,3 +309,24 @@ def test_a_filtered_agent_works_with_the_library_and_the_agent_of_release_0_5(cl
     grant_client(cluster, "foreign")
     auditor = host.attach_client("auditor")
     assert "a/client/foreign" in read_records(auditor, 0, ["a"])[0]
+
+
+def test_on_epoch_shows_each_reverted_change_or_a_gap(cluster, host, start_program):
+    host.grant_client("vm", sections=["topology", "pools"])
+    driver = start_program("client-driver")
+    identity = {"config_file": cluster.client_config_file, "key_file": host.key_file, "client_name": "vm"}
+    driver.call_method("open_client", **identity, agent_socket=host.agent.socket_path)
+    wait_for_filter(host)
+    driver.call_method("wait_until_fresh")
+    flag_epochs = []
+    for _ in range(50):
+        for verb in ("set", "unset"):
+            command = {"type": f"flag.{verb}", "flag": "noout", "scope": "cluster"}
+            flag_epochs.append(cluster.apply_command(command)["epoch"])
+
+    def list_updates():
+        updates = driver.call_method("get_events")["epochs"]
+        return updates if updates and updates[-1][1] >= flag_epochs[-1] else None
+
+    for previous_epoch, epoch, has_gap in wait_until(list_updates, "the last update"):
+        assert has_gap or not any(previous_epoch < flag_epoch < epoch for flag_epoch in flag_epochs)

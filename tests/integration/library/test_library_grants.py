@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from clustermap.subscriber import Credentials, Subscriber, load_private_key
+from clustermap.subscriber import Credentials, Sections, Subscriber, load_private_key
 from harness import wait_until
 from harness.agents import Host
 from harness.subscribers import create_daemon
@@ -185,3 +185,39 @@ def test_removed_daemon_stops_serving_by_peering(create_cluster, start_program, 
         assert driver.call_method("has_serving_map")
         cluster.apply_command({"type": "daemon.remove", "id": 1, "force": True})
         wait_until(lambda: not driver.call_method("has_serving_map"), "the daemon to stop serving")
+
+
+def test_widened_grant_reaches_a_subscriber_of_a_filtered_host_without_a_later_epoch(create_cluster, monkeypatch):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host0") as host:
+        monkeypatch.setenv("CLUSTERMAP_AGENT_SOCKET", str(host.agent.socket_path))
+        add_fence(cluster, "other", "early")
+        epoch = host.grant_client("vm", sections=ALL_SECTIONS[:2])
+        credentials = Credentials(load_private_key(host.key_file), client_name="vm")
+        subscriber = host.enter_context(Subscriber(cluster.client_config_file, credentials))
+        subscriber.wait_for_epoch(epoch)
+        assert subscriber.state.sections == Sections.TOPOLOGY | Sections.POOLS
+        wait_until(lambda: "is_filtered=true" in host.agent.log_file.read_text(), "a filtered map")
+        epoch = host.grant_client("vm", sections=ALL_SECTIONS)
+        update = subscriber.receive_update(30)
+        while not any(b"early" in key for key in update.writes):
+            update = subscriber.receive_update(30)
+        assert update.is_snapshot and update.epoch >= epoch and subscriber.state.sections == Sections.ALL
+        assert any(b"early" in key for key in subscriber.state.records)
+
+
+def test_past_map_has_no_record_of_a_section_that_the_grant_has_lost(create_cluster):
+    cluster = create_cluster(member_count=1)
+    with Host(cluster, "host0") as host:
+        host.grant_client("vm")
+        credentials = Credentials(load_private_key(host.key_file), client_name="vm")
+        subscriber = host.enter_context(Subscriber(cluster.client_config_file, credentials))
+        subscriber.wait_for_epoch(host.grant_client("revoked"))
+        epoch = cluster.apply_command({"type": "client.revoke", "name": "revoked"})["epoch"]
+        subscriber.wait_for_epoch(epoch)
+        expected_records = {key: value for key, value in subscriber.state.records.items() if not key.startswith(b"a/")}
+        for index in range(5):
+            subscriber.wait_for_epoch(add_fence(cluster, "other", str(index)))
+        subscriber.wait_for_epoch(host.grant_client("vm", sections=ALL_SECTIONS[:2]))
+        past_state = subscriber.fetch_past_map(epoch)
+        assert past_state.records == expected_records and past_state.sections == Sections.TOPOLOGY | Sections.POOLS
