@@ -28,6 +28,8 @@ marks of 0.6 and no map, are over 2,048 epochs behind and still up in the source
 higher positions. A store that precedes a cache's snapshot is taken for its ancestor, because the cache has nothing to compare. In
 10,000 chains, with a fork before a fifth of the losses, 2 restrictions were lost the first way, and 16 inputs were discarded the last way.
 
+The displacement was [fixed later](answers-displaced-the-shorter-branch.md).
+
 **Cost.** At most 16 KiB in the topology section after a restore. A restore reads each backup once more. The source of an answer without a map
 is found by its epoch, as that of a mark was.
 

@@ -4,6 +4,7 @@
 
 #include "base/generation.h"
 #include "map/keys.h"
+#include "protocol/generation_records.h"
 
 namespace clustermap::feed {
 namespace {
@@ -77,36 +78,47 @@ bool ends_report(const pb::PositionReport& report) {
   return report.answers().empty() && report.reliable_daemon_ids().empty() && report.daemon_proofs().empty();
 }
 
-void PositionTable::add_answer(Answer answer) {
-  if (answer.position().epoch() == 0) return;
-  sanitize_answer(answer);
-  const auto duplicate = std::ranges::find_if(answers_, std::bind_front(has_same_position, std::cref(answer)));
-  if (duplicate != answers_.end() && get_rank(*duplicate) >= get_rank(answer)) return;
-  if (duplicate != answers_.end()) answers_.erase(duplicate);
-  answers_.insert(std::ranges::upper_bound(answers_, get_rank(answer), std::greater(), get_rank), std::move(answer));
-
-  const auto is_in_same_group = [](const Answer& left, const Answer& right) {
-    return left.is_unknown() == right.is_unknown() && left.position().generation() == right.position().generation();
-  };
-  // The highest answer of a group covers the others, so those go first. A later epoch may lack a deleted pool.
-  for (auto entry = answers_.end(); entry != answers_.begin();) {
-    const auto is_in_group = std::bind_front(is_in_same_group, std::cref(*--entry));
-    const size_t higher_count = std::count_if(answers_.begin(), entry, is_in_group);
-    if (higher_count < (answers_.size() > kMaxAnswerCount ? 1 : kMaxAnswersPerGeneration)) continue;
-    pb::MapPosition& highest = *std::ranges::find_if(answers_, is_in_group)->mutable_position();
-    highest.set_highest_pool_id(std::max(highest.highest_pool_id(), entry->position().highest_pool_id()));
-    entry = answers_.erase(entry);
-  }
-  if (answers_.size() > kMaxAnswerCount) answers_.pop_back();
+bool may_be_of_other_branch(const pb::Ancestry& ancestry, const pb::MapPosition& position) {
+  if (position.hash().empty()) return false;
+  const pb::Ancestry::Source* source = find_source(ancestry, position);
+  const std::string_view prefix = source == nullptr ? "" : find_hash_prefix(*source, position.epoch());
+  return prefix.empty() || !position.hash().starts_with(prefix);
 }
 
-void PositionTable::add_report(const pb::PositionReport& report) {
-  for (const Answer& answer : report.answers()) add_answer(answer);
+void PositionTable::add_answer(Answer answer, bool may_have_diverged) {
+  if (answer.position().epoch() == 0) return;
+  sanitize_answer(answer);
+  const auto duplicate =
+      std::ranges::find_if(entries_, std::bind_front(has_same_position, std::cref(answer)), &Entry::answer);
+  if (duplicate != entries_.end() && get_rank(duplicate->answer) >= get_rank(answer)) return;
+  if (duplicate != entries_.end()) entries_.erase(duplicate);
+  const auto successor = std::ranges::upper_bound(entries_, get_rank(answer), std::greater(),
+                                                  [](const Entry& entry) { return get_rank(entry.answer); });
+  entries_.insert(successor, {std::move(answer), may_have_diverged});
+
+  const auto is_in_same_group = [](const Entry& left, const Entry& right) {
+    return left.may_have_diverged == right.may_have_diverged && left.answer.is_unknown() == right.answer.is_unknown() &&
+           left.answer.position().generation() == right.answer.position().generation();
+  };
+  // The highest answer of a group covers the others, so those go first. A later epoch may lack a deleted pool.
+  for (auto entry = entries_.end(); entry != entries_.begin();) {
+    const auto is_in_group = std::bind_front(is_in_same_group, std::cref(*--entry));
+    const size_t higher_count = std::count_if(entries_.begin(), entry, is_in_group);
+    if (higher_count < (entries_.size() > kMaxAnswerCount ? 1 : kMaxAnswersPerGeneration)) continue;
+    pb::MapPosition& highest = *std::ranges::find_if(entries_, is_in_group)->answer.mutable_position();
+    highest.set_highest_pool_id(std::max(highest.highest_pool_id(), entry->answer.position().highest_pool_id()));
+    entry = entries_.erase(entry);
+  }
+  if (entries_.size() > kMaxAnswerCount) entries_.pop_back();
+}
+
+void PositionTable::add_report(const pb::PositionReport& report, const pb::Ancestry& ancestry) {
+  for (const Answer& answer : report.answers()) add_answer(answer, may_be_of_other_branch(ancestry, answer.position()));
   reliable_daemon_ids_.insert(report.reliable_daemon_ids().begin(), report.reliable_daemon_ids().end());
 }
 
 void PositionTable::append_to_report(pb::PositionReport& report) const {
-  report.mutable_answers()->Add(answers_.begin(), answers_.end());
+  for (const Entry& entry : entries_) *report.add_answers() = entry.answer;
   report.mutable_reliable_daemon_ids()->Add(reliable_daemon_ids_.begin(), reliable_daemon_ids_.end());
 }
 

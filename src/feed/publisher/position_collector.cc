@@ -5,6 +5,7 @@
 #include "map/racks.h"
 #include "protocol/agent.pb.h"
 #include "protocol/framing.h"
+#include "protocol/generation_records.h"
 
 namespace clustermap::feed {
 namespace {
@@ -21,7 +22,9 @@ std::string describe_host(const RecordReader& records, const Identity& identity,
 }  // namespace
 
 void PositionCollector::select_generation(const std::string& encoded_generation) {
-  if (std::exchange(generation_, encoded_generation) != encoded_generation) table_ = {};
+  if (std::exchange(generation_, encoded_generation) == encoded_generation) return;
+  table_ = {};
+  ancestry_ = read_ancestry(context_.get_records());
 }
 
 void PositionCollector::add_report(const Identity& sender, bool is_known, const pb::PositionReport& report) {
@@ -60,7 +63,11 @@ void PositionCollector::add_answer(const Identity& sender, bool is_known, pb::Po
   if (sender.kind == Identity::Kind::kRelay && answer.subscriber() == describe_identity(sender))
     answer.mutable_position()->clear_sections();
   answer.set_is_unknown(answer.is_unknown() || !is_known);
-  table_.add_answer(std::move(answer));
+  // A relay that is no member still has the lost generation, so only its history shows its branch.
+  const std::string* own_hash = history_.find_hash(answer.position().epoch());
+  const bool may_have_diverged = (own_hash == nullptr || *own_hash != answer.position().hash()) &&
+                                 may_be_of_other_branch(ancestry_, answer.position());
+  table_.add_answer(std::move(answer), may_have_diverged);
 }
 
 void PositionCollector::add_attached_daemon(const Identity& agent, std::string_view encoded_proof) {

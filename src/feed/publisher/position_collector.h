@@ -2,6 +2,7 @@
 
 #include "feed/position_table.h"
 #include "feed/publisher/context.h"
+#include "feed/publisher/epoch_history.h"
 
 namespace clustermap::feed {
 
@@ -9,7 +10,8 @@ namespace clustermap::feed {
 // a daemon counts as having answered only by the word of someone who may speak for it in the publisher's map.
 class PositionCollector {
  public:
-  explicit PositionCollector(const PublisherContext& context) : context_(context) {}
+  PositionCollector(const PublisherContext& context, const EpochHistory& history)
+      : context_(context), history_(history) {}
 
   // Forgets the answers to any other generation.
   void select_generation(const std::string& encoded_generation);
@@ -25,7 +27,9 @@ class PositionCollector {
   void add_attached_daemon(const Identity& agent, std::string_view encoded_proof);
 
   const PublisherContext& context_;
+  const EpochHistory& history_;
   std::string generation_;
+  pb::Ancestry ancestry_;  // Of the publisher's map when `generation_` was selected.
   PositionTable table_;
 };
 

@@ -160,7 +160,7 @@ class Publisher {
   CredentialService credentials_{context_, index_, distributor_};
   DeliveryReporter delivery_reporter_{context_, index_, distributor_};
   ClaimCollector claims_{context_, history_};
-  PositionCollector positions_{context_};
+  PositionCollector positions_{context_, history_};
   bool is_restoring_ = false;  // While it is set, no downstream is admitted.
   TimePoint position_request_time_;
   DownstreamId last_id_ = 0;

@@ -22,13 +22,14 @@ class PositionCollector final : public RelayQueries::Collector {
   PositionCollector(const RestoreServices& services, Handler on_report)
       : services_(services),
         generation_(encode_generation(read_generation(services.replica.get_state().records))),
+        ancestry_(read_ancestry(services.replica.get_state().records)),
         on_report_(std::move(on_report)) {}
 
   bool add_answer(const RelayQueries::ProcessId& process_id, const pb::RelayAnswer& answer) override {
     if (answer.positions().restoring_generation() != generation_ || !process_ids_.insert(process_id).second)
       return false;
     counter_.add_answer(process_id.first, answer);
-    table_.add_report(answer.positions());
+    table_.add_report(answer.positions(), ancestry_);
     return false;
   }
 
@@ -45,6 +46,7 @@ class PositionCollector final : public RelayQueries::Collector {
  private:
   const RestoreServices& services_;
   std::string generation_;
+  pb::Ancestry ancestry_;
   Handler on_report_;
   std::set<RelayQueries::ProcessId> process_ids_;
   RelayProcessCounter counter_;
