@@ -117,7 +117,10 @@ void DataDirectory::install_export(const fs::path& path) const {
   }
   check_exported_files(path);
   // An earlier attempt has left a store with a permit.
-  if (has_valid_permit(get_store_path())) archive_store(kRetiredPrefix);
+  if (has_valid_permit(get_store_path())) {
+    check_store_owner(get_store_path());
+    archive_store(kRetiredPrefix);
+  }
   prepare_destination();
   os::sync_directory_files(path);
   fs::rename(path, get_store_path());

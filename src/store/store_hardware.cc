@@ -8,6 +8,7 @@
 #include <array>
 #include <set>
 
+#include "base/encoding.h"
 #include "os/files.h"
 
 namespace clustermap::store {
@@ -16,8 +17,27 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kFileName = "HARDWARE";
-// Other ids, such as those with "t10.", are made of names that the clones of a virtual machine share.
-constexpr std::array<std::string_view, 4> kUniqueIdPrefixes = {"naa.", "eui.", "uuid.", "nvme."};
+constexpr std::array<std::string_view, 3> kUniqueIdPrefixes = {"naa.", "eui.", "uuid."};
+// These ids are made of a serial number, which the clones of a virtual machine may share, so only a difference counts.
+// Those with "t10." are ignored, because a hypervisor may derive them from the disk's slot.
+constexpr std::string_view kNvmeIdPrefix = "nvme.";
+constexpr std::string_view kSerialIdPrefix = "serial.";
+
+bool is_unique_id(std::string_view id) {
+  return std::ranges::any_of(kUniqueIdPrefixes, [&](std::string_view prefix) { return id.starts_with(prefix); });
+}
+
+std::vector<std::string> list_disk_ids(const pb::StoreHardware& hardware, bool is_unique) {
+  std::vector<std::string> ids;
+  std::ranges::copy_if(hardware.disk_ids(), std::back_inserter(ids),
+                       [&](const std::string& id) { return is_unique_id(id) == is_unique; });
+  return ids;
+}
+
+// False if either list is empty.
+bool are_disjoint(const auto& left_ids, const auto& right_ids) {
+  return !left_ids.empty() && !right_ids.empty() && std::ranges::find_first_of(left_ids, right_ids) == left_ids.end();
+}
 
 std::string read_optional_file(const fs::path& path) try {
   return os::read_file(path);
@@ -35,9 +55,11 @@ void add_disk_ids(const fs::path& device, std::set<std::string>& ids) {
   if (std::error_code error; fs::exists(device / "partition", error)) return add_disk_ids(device / "..", ids);
   for (const char* name : {"wwid", "device/wwid"}) {
     const std::string id = read_optional_file(device / name);
-    if (std::ranges::any_of(kUniqueIdPrefixes, [&](std::string_view prefix) { return id.starts_with(prefix); }))
-      ids.insert(id.substr(0, id.find('\n')));
+    if (is_unique_id(id) || id.starts_with(kNvmeIdPrefix)) ids.insert(id.substr(0, id.find('\n')));
   }
+  // A virtio disk has no other id.
+  if (const std::string serial = read_optional_file(device / "serial"); !serial.empty())
+    ids.insert(std::string(kSerialIdPrefix) + encode_hex(serial));
   for (const fs::path& lower_device : list_entries(device / "slaves")) add_disk_ids(lower_device, ids);
 }
 
@@ -67,10 +89,11 @@ pb::StoreHardware read_hardware(const fs::path& store_path, const fs::path& sysf
 }
 
 bool is_other_hardware(const pb::StoreHardware& left, const pb::StoreHardware& right) {
-  const bool compares_disks = !left.disk_ids().empty() && !right.disk_ids().empty();
-  const auto& left_ids = compares_disks ? left.disk_ids() : left.network_addresses();
-  const auto& right_ids = compares_disks ? right.disk_ids() : right.network_addresses();
-  return !left_ids.empty() && !right_ids.empty() && std::ranges::find_first_of(left_ids, right_ids) == left_ids.end();
+  const std::vector<std::string> left_ids = list_disk_ids(left, /*is_unique=*/true);
+  const std::vector<std::string> right_ids = list_disk_ids(right, /*is_unique=*/true);
+  if (!left_ids.empty() && !right_ids.empty()) return are_disjoint(left_ids, right_ids);
+  return are_disjoint(list_disk_ids(left, /*is_unique=*/false), list_disk_ids(right, /*is_unique=*/false)) ||
+         are_disjoint(left.network_addresses(), right.network_addresses());
 }
 
 pb::StoreHardware read_recorded_hardware(const fs::path& store_path, const std::string& store_identity) {

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import BINARY_DIRECTORY, wait_until
+from harness.known_issues import check_promise, mark_known_issue
 from harness.power_loss import cut_power, mount_loop_disk, requires_root
 from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.replica_connection import create_daemons, list_daemon_ids, make_daemon_command, wait_for_warning
@@ -164,6 +165,35 @@ def test_export_does_not_start_twice(create_cluster, tmp_path):
     member.start()
     wait_for_warning(member, "data_lost")
     assert wait_until(lambda: member.send_command(make_daemon_command(9)), "an answer").status == 503
+
+
+def test_export_does_not_replace_the_installed_export_of_another_member(create_cluster, tmp_path):
+    cluster = create_cluster(member_count=3)
+    stop_members(cluster)
+    directory = tmp_path / "machine"
+    archives = [export_member(member, directory) for member in cluster.members[:2]]
+    run_clustermapd("install", directory, archive=archives[0])
+    assert "belongs to member 1" in run_clustermapd("install", directory, archive=archives[1], exit_code=1)
+    assert (directory / "config.toml").read_text() == cluster.members[0].config_file.read_text()
+    assert not list(directory.glob("data/retired-*"))
+
+
+@requires_release
+@mark_known_issue("T34", "a store of release 0.6 does not name its cluster")
+def test_first_start_after_the_upgrade_refuses_the_store_of_another_cluster(create_cluster):
+    clusters = [create_cluster(PREVIOUS_PROGRAM, member_count=1) for _ in range(2)]
+    for daemon_id, cluster in enumerate(clusters):
+        create_daemons(cluster, [daemon_id])
+        stop_members(cluster)
+    member, other_member = (cluster.members[0] for cluster in clusters)
+    rotate_data_directories([member, other_member])
+    member.start("clustermapd")
+    wait_until(lambda: member.process.poll() is not None or "replica_started" in read_last_start(member), "the start")
+    check_promise(member.process.poll() is not None, "the member runs on the store of another cluster")
+
+
+def read_last_start(member):
+    return member.log_file.read_text().rpartition('"message":"stopping"')[2]
 
 
 def test_early_copy_of_the_cluster_directory_creates_no_second_cluster(create_cluster, tmp_path):

@@ -185,6 +185,27 @@ TEST_F(StoreHardwareTest, NetworkAdaptersDecideIfTheDisksHaveNoUniqueIds) {
   EXPECT_EQ(read_verdict(), kCurrent);
 }
 
+TEST_F(StoreHardwareTest, SharedSerialNumberOfAnNvmeDiskHidesNoClone) {
+  set_hardware({"nvme.1"}, "02:01");
+  append_entries(3);
+  set_hardware({"nvme.1"}, "02:02");
+  EXPECT_EQ(read_verdict(), kCopied);
+  set_hardware({"nvme.2"}, "02:01");
+  EXPECT_EQ(read_verdict(), kCopied);
+  set_hardware({"nvme.1"}, "02:01");
+  EXPECT_EQ(read_verdict(), kCurrent);
+}
+
+TEST_F(StoreHardwareTest, SerialNumberOfAVirtioDiskExposesACloneWithTheSameAdapter) {
+  set_hardware({"vda"}, "02:01");
+  write_attribute(sysfs / "vda/serial", "volume-1");
+  append_entries(3);
+  write_attribute(sysfs / "vda/serial", "volume-2");
+  EXPECT_EQ(read_verdict(), kCopied);
+  write_attribute(sysfs / "vda/serial", "volume-1");
+  EXPECT_EQ(read_verdict(), kCurrent);
+}
+
 TEST_F(StoreHardwareTest, StoreThatMigratesWhileItIsOpenStaysTheOriginal) {
   set_hardware({"naa.1"}, "02:01");
   append_entries(3);
