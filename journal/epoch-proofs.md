@@ -30,4 +30,4 @@ A relay cannot check a proof. It ranks the claims that need one below all others
 - An earlier release has no proofs, and a stolen key can pretend to be one. Its true claim and the invented one are the same bytes,
   so one of the two must be answered wrongly. They count until the operator requires `epoch_proofs`, which locks those releases out.
 - For the same reason, a VM client or a bare mark of an earlier release makes no claim.
-- 32 lying clients of one relay process can displace the claims of its other clients and of marks.
+- 32 lying clients of one relay process can displace the claims of its other clients and of marks ([T31](what-remains-after-a-rollback.md)).

@@ -76,8 +76,9 @@ bool CacheWriter::try_raise_mark(const EpochState& state, bool is_stale) {
   return cache_.try_raise_mark(state, is_stale);
 }
 
-bool CacheWriter::try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed) {
-  return cache_.try_defer_mark_to_agent(agent_id, epoch, is_stale, was_confirmed);
+bool CacheWriter::try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed,
+                                          const ProvenEpoch& proven_epoch) {
+  return cache_.try_defer_mark_to_agent(agent_id, epoch, is_stale, was_confirmed, proven_epoch);
 }
 
 std::string CacheWriter::get_error() const {

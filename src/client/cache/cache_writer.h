@@ -24,7 +24,8 @@ class CacheWriter {
   void store_permitted_sections(SectionMask sections);
   void store_revocations(const pb::Revocations& revocations);
   bool try_raise_mark(const EpochState& state, bool is_stale);
-  bool try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed);
+  bool try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed,
+                               const ProvenEpoch& proven_epoch);
   void confirm_mark() { cache_.confirm_mark(); }
 
   // Also reports a write that has blocked for over a second.

@@ -165,8 +165,12 @@ void HighWaterMark::load_mark(const std::string& contents) {
   if (!is_valid(file.record)) return;
   if (copy_) copy_->open_existing_file(file.copy_id);
   CopyContents copy;
-  const bool has_copy =
-      copy_ && copy_->try_read_contents(as_writable_bytes(std::span(&copy, 1))) && is_valid(copy.record);
+  const std::span<std::byte> copy_bytes = as_writable_bytes(std::span(&copy, 1));
+  // The path in a copy of release 0.6 may be shorter than `proven_epoch`.
+  const bool has_copy = copy_ &&
+                        (copy_->try_read_contents(copy_bytes) ||
+                         copy_->try_read_contents(copy_bytes.first(offsetof(CopyContents, proven_epoch)))) &&
+                        is_valid(copy.record);
   if (has_copy && copy.copy_id == file.copy_id) {
     copy_id_ = copy.copy_id;
     mark_ = decode_mark(copy.record, boot_id_hash_);

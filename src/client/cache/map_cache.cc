@@ -206,12 +206,14 @@ bool MapCache::try_raise_mark(EpochNumber epoch, bool is_stale, const ProvenEpoc
   return true;
 }
 
-bool MapCache::try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed) {
+bool MapCache::try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed,
+                                       const ProvenEpoch& proven_epoch) {
   const Mark mark = get_mark();
   const bool is_covered = mark.kind == Mark::Kind::kExact ||
                           (mark.kind == Mark::Kind::kDeferredToAgent && mark.agent_id == agent_id && was_confirmed);
   if (epoch < mark.epoch || (is_stale && !is_covered)) return false;
-  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent, mark.was_confirmed, mark.proven_epoch, agent_id});
+  mark_.set_mark({epoch, Mark::Kind::kDeferredToAgent, mark.was_confirmed,
+                  proven_epoch.epoch > 0 ? proven_epoch : mark.proven_epoch, agent_id});
   return true;
 }
 

@@ -64,7 +64,8 @@ class MapCache {
   // The same before the application follows an agent that holds `epoch`. The mark is then deferred until it is raised.
   // After such a deferral, a stale `epoch` is trusted only from the same `agent_id`, and only if that agent
   // `was_confirmed` since its own start, because its cache lags what it has published.
-  bool try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed);
+  bool try_defer_mark_to_agent(uint64_t agent_id, EpochNumber epoch, bool is_stale, bool was_confirmed,
+                               const ProvenEpoch& proven_epoch = {});
   // Sets Mark::was_confirmed. Call it once the application has a map that was confirmed since the start.
   void confirm_mark();
   Mark get_mark() const { return mark_.get_mark(); }

@@ -270,10 +270,12 @@ Status Subscription::handle_generation(std::vector<UniqueDescriptor> descriptors
       return status;
     // The source keeps returning a later map of this process until the agent has reached it.
     const bool was_confirmed = reader->was_confirmed();
-    const EpochNumber first_epoch = std::max<EpochNumber>(reader->get_epoch(), get_map().get_epoch());
+    const EpochNumber first_epoch = std::max<EpochNumber>({reader->get_epoch(), offered.epoch, get_map().get_epoch()});
+    const ProvenEpoch proven_epoch =
+        ProvenEpoch::from_state(get_map().get_epoch() > offered.epoch ? get_map().get_state().contents : offered);
     const bool may_be_older = reader->get_confirmation_time() < start_time_ - attachment_->get_clock_offset();
-    if (cache_ &&
-        !cache_->try_defer_mark_to_agent(attachment_->get_agent_id(), first_epoch, may_be_older, was_confirmed)) {
+    if (cache_ && !cache_->try_defer_mark_to_agent(attachment_->get_agent_id(), first_epoch, may_be_older,
+                                                   was_confirmed, proven_epoch)) {
       return Error{reader->is_writer_failing() ? ErrorCode::kIndexFailed : ErrorCode::kUnavailable,
                    "its map is unconfirmed, and may be older than one that this client has seen"};
     }

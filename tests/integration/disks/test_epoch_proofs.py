@@ -8,7 +8,7 @@ import pytest
 from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.agents import Host
-from harness.known_issues import is_reached_within
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.replica_connection import create_daemons, list_warning_codes, wait_for_warning
 from harness.subscribers import create_daemon, expect_event, grant_client, send_hello
@@ -71,6 +71,23 @@ def test_high_water_mark_of_a_killed_daemon_exposes_a_rollback(rollback, tmp_pat
         assert list_claimants(rollback) == ["daemon:0"]
 
 
+def test_high_water_mark_that_is_deferred_to_an_agent_exposes_a_rollback(rollback, tmp_path):
+    with Host(rollback.cluster, "host7") as host:
+        host.grant_client("vm")
+        epoch = rollback.write_lost_epochs()
+        options = {"client_name": "vm", "cache_directory": tmp_path / "cache"}
+        with host.start_reader(client_name="vm") as other_client:
+            other_client.wait_until_attached().wait_for_epoch(epoch)
+            with host.start_reader(**options) as client:
+                client.wait_until_attached()
+        rollback.cluster.kill_nodes()
+        host.agent.stop()
+        shutil.rmtree(host.agent.state_directory)
+        host.start_reader(**options)
+        rollback.boot_from_snapshot()
+        assert list_claimants(rollback) == ["client:vm"]
+
+
 @pytest.mark.parametrize("keeps_map", [False, True])
 def test_cache_of_a_filtered_agent_exposes_a_rollback(rollback, keeps_map):
     with Host(rollback.cluster, "host7") as host:
@@ -122,6 +139,19 @@ def test_invented_claims_stop_nothing_once_proofs_are_required(create_cluster):
             connection.receive_event()
         assert not is_reached_within(lambda: "data_lost" in list_warning_codes(member), timeout_s=1)
     create_daemons(cluster, [9])
+
+
+@mark_known_issue("T30", "a new cluster does not require epoch_proofs")
+def test_invented_claim_does_not_stop_a_new_cluster(create_cluster):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    credentials, position = create_daemon(cluster, 0), make_position(member)
+
+    def is_stopped_by_claim():
+        send_claim(cluster, member.subscriber_port, credentials, position)
+        return is_reached_within(lambda: "data_lost" in list_warning_codes(member), timeout_s=2)
+
+    check_promise(not is_reached_within(is_stopped_by_claim, timeout_s=60), "a daemon's key has stopped the members")
 
 
 @requires_release

@@ -69,6 +69,15 @@ TEST_F(HighWaterMarkDeathTest, CopyHasTheUpdatesThatTheFileLacks) {
   EXPECT_EQ(open_mark("mark").get_mark(), (Mark{7, kExact}));
 }
 
+TEST_F(HighWaterMarkDeathTest, CopyOfThePreviousReleaseWithAShortPathIsExact) {
+  constexpr size_t kPreviousCopyBytes = 80;
+  crash_at_epoch("mark", 7);
+  const std::filesystem::path copy_path = *list_copies().begin();
+  const std::string mark_path = "/cache/" + std::string(32, '0') + "/high-water-mark";
+  os::write_file(copy_path, os::read_file(copy_path).substr(0, kPreviousCopyBytes) + mark_path);
+  EXPECT_EQ(open_mark("mark").get_mark(), (Mark{7, kExact}));
+}
+
 TEST_F(HighWaterMarkDeathTest, OnlyUnusedCopiesAreEvicted) {
   const HighWaterMark open = open_mark("open");
   const std::filesystem::path open_copy = *list_copies().begin();

@@ -1,5 +1,6 @@
 // Which positions a publisher passes to its upstream as claims.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "feed/publisher/claim_collector.h"
 #include "map/keys.h"
@@ -122,6 +123,23 @@ TEST_F(ClaimsTest, ClientsAndMarksNeedAProofAndDisplaceNoDaemon) {
   for (const pb::EpochClaim& claim : last_report.claims())
     EXPECT_EQ(claim.needs_proof(), claim.epoch() != state.epoch + 1) << claim.subscriber();
   EXPECT_EQ(last_report.claims(0).epoch(), state.epoch + 1);
+}
+
+// Known issue T31: a relay cannot check a proof, and ranks such claims by their epochs.
+TEST_F(ClaimsTest, FalseProofsOfUnlistedKeysDisplaceNoMark) {
+  pb::MapPosition position;
+  position.set_epoch(state.epoch + 1);
+  position.set_proof("true proof");
+  collector.add_mark(make_daemon(1), position);
+  position.set_generation(kGeneration);
+  position.set_epoch(state.epoch + 1000);
+  position.set_proof("false proof");
+  for (int index = 0; index < ClaimCollector::kMaxReportedClaims; ++index) {
+    collector.add_position({.kind = Identity::Kind::kClient, .name = "unlisted" + std::to_string(index)}, position,
+                           /*is_authorized=*/false);
+  }
+  const std::vector<std::string> subscribers = take_subscribers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(subscribers, testing::Contains("daemon:1")), "subscribers");
 }
 
 TEST_F(ClaimsTest, ForwardedClaimNeedsAKeyThatThisMapLists) {
