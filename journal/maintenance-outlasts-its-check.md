@@ -11,6 +11,7 @@ An override could also name daemons that were down, which stopped the PG at once
 needs: no PG that can serve may lose that. The module alone cannot judge it, because a drain also writes overrides that keep a PG on its failed daemons.
 
 **Cost.** Such an override makes the controller place its pool. Without status reports, a host whose daemons are down needs `force` for a maintenance, as others did.
-An override's removal is still unchecked, like any other change that leaves a PG to placement.
+The module cannot compute where a removed override leaves its PG, so while any `noout` flag is set, every unforced removal needs that verdict.
 
-**Test.** `test_maintenance_of_a_down_daemon_is_checked_for_the_time_after_its_boot` and `test_override_leaves_min_size_daemons_up_and_outside_a_maintenance`.
+**Test.** `test_maintenance_of_a_down_daemon_is_checked_for_the_time_after_its_boot`, `test_override_leaves_min_size_daemons_up_and_outside_a_maintenance`
+and `test_removal_of_an_override_leaves_min_size_daemons_outside_a_maintenance`.

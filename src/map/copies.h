@@ -25,7 +25,7 @@ inline bool may_hold_placed_data(const fb::Daemon& daemon) {
 
 // Whether its PGs may need data that it has from another system.
 inline bool is_awaited_import(const fb::Daemon& daemon) {
-  return daemon.is_imported() && daemon.lost_epoch() == 0 && daemon.disk_lost_epoch() == 0;
+  return daemon.is_imported() && daemon.lost_epoch() <= daemon.attached_epoch() && daemon.disk_lost_epoch() == 0;
 }
 
 // Whether its PGs miss it. They do not miss a new daemon before its first boot.

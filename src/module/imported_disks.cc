@@ -9,8 +9,16 @@ namespace clustermap::module {
 // `up_from_epoch` does not tell, because daemon.cancel_boot sets it too.
 bool is_first_unbooted_disk(const RecordReader& records, const fb::Daemon& daemon) {
   const std::string_view instance_id = map::to_view(daemon.instance_id());
-  return (instance_id.empty() || instance_id == map::kUnknownInstanceId) && daemon.lost_epoch() == 0 &&
-         daemon.down_reason() == fb::DownReason::Unknown && !records.find_record(map::make_tombstone_key(daemon.id()));
+  if ((!instance_id.empty() && instance_id != map::kUnknownInstanceId) || daemon.lost_epoch() != 0 ||
+      daemon.down_reason() != fb::DownReason::Unknown) {
+    return false;
+  }
+  // An import that was deleted before its first boot leaves tombstones, and may be repeated.
+  const auto* tombstone = map::find_decoded<fb::Tombstone>(records, map::make_tombstone_key(daemon.id()));
+  const auto is_removed_import = [](const fb::RetiredDisk* disk) {
+    return disk->is_removed() && disk->daemon()->is_imported();
+  };
+  return tombstone == nullptr || std::all_of(tombstone->disks()->begin(), tombstone->disks()->end(), is_removed_import);
 }
 
 Status mark_imported_disks(Transaction& transaction, std::span<const DaemonId> daemon_ids) {

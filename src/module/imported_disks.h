@@ -5,7 +5,7 @@
 // A pin says that its daemons hold the PG's data already. One that has never booted has it from another system.
 namespace clustermap::module {
 
-// Whether no disk has ever booted as this daemon, and it has had only one.
+// Whether no disk has ever booted as this daemon, and it has had only one since its creation.
 bool is_first_unbooted_disk(const RecordReader& records, const fb::Daemon& daemon);
 
 // Sets `is_imported` for each of `daemon_ids` that is_first_unbooted_disk().

@@ -57,7 +57,8 @@ class Topology:
         ceph_classes = {device["id"]: device.get("class") for device in crush_dump["devices"]}
         self.class_names = NameConverter("device class", set(filter(None, ceph_classes.values())), notes).names
         self.classes = {item: self.class_names.get(ceph_classes.get(item) or "") for item in daemon_ids}
-        self._item_names = {item["id"]: item["name"] for item in crush_dump["devices"] + crush_dump["buckets"]}
+        self._item_names = {item["id"]: item.get("name", f"osd.{item['id']}") for item in crush_dump["devices"]}
+        self._item_names |= {bucket["id"]: bucket["name"] for bucket in crush_dump["buckets"]}
         # An OSD may be below several roots.
         self._paths: dict[int, list[_Path]] = {daemon_id: [] for daemon_id in sorted(daemon_ids)}
         self._index_buckets([bucket for bucket in crush_dump["buckets"] if "~" not in bucket["name"]])

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "map/alive_epochs.h"
+#include "map/copies.h"
 #include "map/placement.h"
 #include "map/tombstones.h"
 
@@ -23,8 +24,9 @@ map::DaemonList list_imported_daemons(const RecordSet& records, PoolId pool_id, 
   map::DaemonList daemons;
   for (const uint32_t id : entry->daemon_ids) {
     const auto* daemon = map::find_decoded<fb::Daemon>(records, map::make_daemon_key(id));
-    if (daemon != nullptr && ((daemon->up_from_epoch() != 0 && !daemon->is_imported()) || daemon->lost_epoch() != 0 ||
-                              records.find_record(map::make_tombstone_key(id)))) {
+    if (daemon != nullptr && !map::is_awaited_import(*daemon) &&
+        (daemon->up_from_epoch() != 0 || daemon->lost_epoch() != 0 ||
+         records.find_record(map::make_tombstone_key(id)))) {
       return {};
     }
     daemons.push_back(daemon == nullptr ? std::nullopt : std::optional<DaemonId>(id));

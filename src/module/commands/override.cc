@@ -3,6 +3,7 @@
 #include "map/flags.h"
 #include "module/commands/daemon_state.h"
 #include "module/commands/evidence_guard.h"
+#include "module/commands/pool_placement.h"
 #include "module/commands/table.h"
 #include "module/imported_disks.h"
 #include "module/invariants.h"
@@ -35,25 +36,32 @@ Status guard_pin(const Transaction& transaction, const Command& command, const f
   return make_unsafe_error("daemons", "the pin breaks the rule of its pool: ", rule_status.error().message);
 }
 
-// `kept_ids` are the daemons that the PG's override names after the command.
-void guard_released_pin(Transaction& transaction, const Command& command, std::string_view key,
-                        std::span<const DaemonId> kept_ids) {
-  const auto* previous = map::find_decoded<fb::Override>(transaction, key);
-  if (previous == nullptr || !previous->is_pinned()) return;
+// `entry` is the PG's override after the command, without daemons if it has none.
+Status guard_released_pin(Transaction& transaction, const Command& command, const fb::Pool& pool,
+                          const fb::OverrideT& entry) {
+  const auto* previous = map::find_decoded<fb::Override>(transaction, map::make_override_key(pool.id(), entry.pg));
+  if (previous == nullptr || !previous->is_pinned()) return {};
   for (const DaemonId id : *previous->daemons()) {
-    if (std::ranges::count(kept_ids, id) == 0) guard_imported_disk(transaction, command, id);
+    if (std::ranges::count(entry.daemons, id) == 0) guard_imported_disk(transaction, command, id);
   }
+  // The balancer releases only the pins that placement can replace.
+  if (entry.is_pinned || command.is_forced || command.caller.role == Role::kController) return {};
+  return check_pin_release(transaction, pool, "pg");
+}
+
+bool may_have_maintenance(const Transaction& transaction) {
+  return transaction.seek_key(map::make_flag_key("noout", "")).has_value();
 }
 
 // Only the controller knows whether the PG can serve now, so the command needs its verdict.
 void guard_unavailable_daemons(Transaction& transaction, const Command& command, const fb::Pool& pool,
                                std::span<const DaemonId> daemon_ids) {
   if (command.is_forced || command.caller.role == Role::kController) return;
-  const bool may_have_maintenance = transaction.seek_key(map::make_flag_key("noout", "")).has_value();
+  const bool checks_maintenance = may_have_maintenance(transaction);
   const size_t unavailable_count = std::ranges::count_if(daemon_ids, [&](DaemonId id) {
     const auto* daemon = map::find_decoded<fb::Daemon>(transaction, map::make_daemon_key(id));
     return daemon != nullptr && (map::has_failed(*daemon) ||
-                                 (may_have_maintenance && !map::find_maintenance_scope(transaction, *daemon).empty()));
+                                 (checks_maintenance && !map::find_maintenance_scope(transaction, *daemon).empty()));
   });
   if (unavailable_count + pool.min_size() > pool.size()) require_up_daemons(transaction, command, pool.id());
 }
@@ -74,9 +82,9 @@ Status set_override(Transaction& transaction, const Command& command) {
                                  entry.is_pinned ? OverrideCheck::kPinned : OverrideCheck::kAllDaemons));
   if (entry.is_pinned) RETURN_IF_ERROR(guard_pin(transaction, command, **pool, entry));
   guard_unavailable_daemons(transaction, command, **pool, entry.daemons);
+  RETURN_IF_ERROR(guard_released_pin(transaction, command, **pool, entry));
   if (entry.is_pinned) RETURN_IF_ERROR(record_pinned_classes(transaction, **pool, entry.daemons));
   if (entry.is_pinned) RETURN_IF_ERROR(mark_imported_disks(transaction, entry.daemons));
-  guard_released_pin(transaction, command, key, entry.daemons);
   return transaction.put_record(key, entry);
 }
 
@@ -86,7 +94,10 @@ Status remove_override(Transaction& transaction, const Command& command) {
   RETURN_IF_ERROR(pool);
   const uint32_t pg = command.fields.get_number("pg");
   const std::string key = map::make_override_key((*pool)->id(), pg);
-  guard_released_pin(transaction, command, key, {});
+  RETURN_IF_ERROR(guard_released_pin(transaction, command, **pool, {.pg = pg}));
+  // Only the controller can compute the PG's new daemons.
+  if (command.caller.role != Role::kController && may_have_maintenance(transaction))
+    require_up_daemons(transaction, command, (*pool)->id());
   return delete_existing_record<fb::Override>(transaction, command, key, "pg", "the override of pg ", pg, " in pool ",
                                               pool_name);
 }

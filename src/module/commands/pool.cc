@@ -194,6 +194,18 @@ bool has_constraint_field(const JsonValue& fields) {
   return std::ranges::any_of(kNames, [&](std::string_view name) { return fields.has_member(name); });
 }
 
+// The steps of a split take each new PG off the pin of its parent. `previous` is the pool before the command.
+Status guard_pinned_split(const Transaction& transaction, const Command& command, const fb::PoolT& previous) {
+  const fb::Pool& pool = *map::find_decoded<fb::Pool>(transaction, map::make_pool_key(previous.id));
+  if (command.is_forced ||
+      (pool.pg_count() == previous.pg_count && pool.placement_pg_count() == previous.placement_pg_count)) {
+    return {};
+  }
+  // In a pool with too few failure domains, a complete override is a pin.
+  if (pool.placement_version() == 1 || !transaction.seek_key(map::make_override_prefix(pool.id()))) return {};
+  return check_pin_release(transaction, pool, "pg_count");
+}
+
 Status update_pool(Transaction& transaction, const Command& command) {
   const JsonValue& fields = command.fields;
   auto pool = load_pool(transaction, command);
@@ -219,6 +231,7 @@ Status update_pool(Transaction& transaction, const Command& command) {
   if (pool->sites != previous.sites) RETURN_IF_ERROR(check_site_names(command));
   RETURN_IF_ERROR(convert_pool(transaction, command, previous, *pool));
   RETURN_IF_ERROR(transaction.put_record(map::make_pool_key(pool->id), *pool));
+  RETURN_IF_ERROR(guard_pinned_split(transaction, command, previous));
   if (pool->pg_count > previous.pg_count || pool->size > previous.size || pool->device_class != previous.device_class) {
     RETURN_IF_ERROR(check_pg_load(transaction, command, *pool));
   }
@@ -273,6 +286,7 @@ void estimate_pool_fuel(const RecordReader& records, const JsonValue& fields, Fu
   // After a rename, a later command of the batch can name a pool that this estimate cannot find.
   if (fields.has_member("new_name")) estimate.add_unknown_batch_records();
   const bool changes_overrides = !is_update || fields.has_member("size") || has_constraint_field(fields);
+  if (fields.has_member("pg_count") || fields.has_member("placement_pg_count")) estimate.add_references(kMaxShardCount);
   if (!changes_overrides && !fields.has_member("pg_count")) return;
   // The guard counts the failure domains, of which each device class may have one in the same rack.
   if (has_constraint_field(fields) || fields.has_member("size")) estimate.add_unknown_records();

@@ -1,6 +1,7 @@
 #include "module/commands/pool_placement.h"
 
 #include "module/commands/feature.h"
+#include "module/failure_domains.h"
 
 namespace clustermap::module {
 namespace {
@@ -85,6 +86,14 @@ Status convert_pool(Transaction& transaction, const Command& command, const fb::
   pool.pinned_pg_count = pinned_pg_count;
   if (pinned_pg_count == 0) pool.pinned_failure_domain = {};
   return {};
+}
+
+Status check_pin_release(const RecordReader& records, const fb::Pool& pool, std::string_view field) {
+  if (read_totals(records).up_count == 0) return {};
+  const size_t domain_count = DomainCounter().count_domains(pool);
+  if (domain_count >= pool.size()) return {};
+  return make_unsafe_error(
+      field, "a PG that leaves its pin would lose copies or shards: ", describe_shortage(pool, domain_count));
 }
 
 }  // namespace clustermap::module

@@ -26,4 +26,8 @@ Status select_placement_version(Transaction& transaction, const Command& command
 // Applies `placement_version` and `pinned_pg_count`. `previous` is the pool before the command.
 Status convert_pool(Transaction& transaction, const Command& command, const fb::PoolT& previous, fb::PoolT& pool);
 
+// Rejects a command that returns a pinned PG of `pool` to placement, if that cannot give it all copies or shards.
+// Until a daemon is up, the command is a correction of the import.
+Status check_pin_release(const RecordReader& records, const fb::Pool& pool, std::string_view field);
+
 }  // namespace clustermap::module

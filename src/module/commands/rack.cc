@@ -18,19 +18,20 @@ Status store_rack_site(Transaction& transaction, std::string_view name, std::str
   return transaction.put_record(key, rack);
 }
 
+// The search ends early at the request's work limits.
 template <typename Table>
-bool has_record_in_rack(const HostRecords& records, std::string_view prefix, std::string_view rack) {
+bool has_record_in_rack(const Transaction& records, std::string_view prefix, std::string_view rack) {
   bool is_found = false;
   records.scan_records(prefix, {}, [&](std::string_view, std::string_view value) {
     // The search for the name costs a fraction of the record's verification.
     const auto* record = value.find(rack) == std::string_view::npos ? nullptr : map::decode_record<Table>(value);
     is_found = record != nullptr && map::to_view(record->rack()) == rack;
-    return !is_found;
+    return !is_found && records.check_work_limits();
   });
   return is_found;
 }
 
-bool has_rack(const HostRecords& records, std::string_view rack) {
+bool has_rack(const Transaction& records, std::string_view rack) {
   return records.find_record(map::make_rack_key(rack)) || records.seek_key(make_rack_index_prefix(rack)) ||
          has_record_in_rack<fb::Relay>(records, map::kRelayPrefix, rack) ||
          has_record_in_rack<fb::Agent>(records, map::kAgentPrefix, rack);
@@ -39,8 +40,10 @@ bool has_rack(const HostRecords& records, std::string_view rack) {
 Status move_rack(Transaction& transaction, const Command& command) {
   const std::string_view rack = command.fields.get_text("rack");
   const std::string_view site = command.fields.get_text("site");
-  if (!has_rack(transaction, rack))
+  if (!has_rack(transaction, rack)) {
+    RETURN_IF_ERROR(transaction.check_work_limits());
     return make_error(kNotFound, "rack", "rack ", rack, " has no daemon, relay or agent");
+  }
   RETURN_IF_ERROR(check_record_version<fb::Rack>(transaction, command, map::make_rack_key(rack)));
   RETURN_IF_ERROR(check_spelling(command, "site"));
   RETURN_IF_ERROR(store_rack_site(transaction, rack, site));

@@ -324,3 +324,12 @@ def test_pg_whose_data_may_be_elsewhere_is_refused(directory, pg_state):
     file = directory / "pg-dump.json"
     file.write_text(file.read_text().replace('"pgid": "3.1",', f'"pgid": "3.1", "state": "{pg_state}",'))
     assert f"outside their acting sets: 3.1 ({pg_state})" in convert_dumps(directory, "pg-dump.json", 2)
+
+
+def test_devices_need_no_names(directory):
+    expected = convert_dumps(directory)
+    crush_dump = json.loads((directory / "crush-dump.json").read_text())
+    for device in crush_dump["devices"]:
+        del device["name"]
+    (directory / "crush-dump.json").write_text(json.dumps(crush_dump))
+    assert convert_dumps(directory) == expected

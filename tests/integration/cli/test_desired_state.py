@@ -1,6 +1,7 @@
 """`export`, `diff` and `apply`."""
 
 import copy
+import contextlib
 import json
 import os
 import time
@@ -11,7 +12,9 @@ from clustermap import RejectedError
 from clustermap.subscriber import Credentials
 from clustermapctl import epochs
 from clustermapctl.command_line import parse_command_line
+from clustermapctl.operation import UsageError
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, mark_known_issue
 from harness.subscribers import encode_public_key
 from harness.tokens import create_token
 
@@ -313,6 +316,31 @@ def test_revocation_before_the_searched_epochs_needs_a_confirmation(ctl, monkeyp
         invocation.operation.run(invocation)
     invocation.options.yes = True
     assert invocation.operation.run(invocation)["status"] == "applied"
+
+
+@mark_known_issue("T25", "the map keeps nothing of a revoked client's assignment")
+def test_no_file_admits_the_fenced_instances_of_a_client_revoked_before_the_searched_epochs(ctl, monkeypatch):
+    ctl.run_command("client assign backup successor")
+    ctl.run_command("client revoke backup --yes")
+    ctl.run_command("flag list --consistency linearizable")  # Seals the epoch of the revocation.
+    ctl.run_command("flag set noin cluster")
+    monkeypatch.setattr(epochs, "DEFAULT_LOOKBACK", 1)
+    (file := ctl.cluster.directory / "state.json").write_text(json.dumps(STATE))
+    invocation = parse_command_line(["apply", str(file), "--yes", "--config", str(ctl.cluster.client_config_file)])
+    with contextlib.suppress(UsageError, RejectedError):
+        invocation.operation.run(invocation)
+    clients = ctl.get_json("client list")["items"]
+    check_promise(all("instance_ids" in item for item in clients), "the client admits every instance again")
+
+
+def test_batch_that_searches_too_many_agents_for_their_racks_is_rejected_without_a_fault(ctl):
+    for first_index in range(0, 5000, 1000):
+        hosts = [f"compute-{index:05}.example.com" for index in range(first_index, first_index + 1000)]
+        additions = [{"type": "agent.add", "host": host, "public_key": KEY, "rack": "rack1"} for host in hosts]
+        ctl.cluster.apply_command({"type": "batch", "commands": additions})
+    ctl.cluster.apply_command({"type": "agent.add", "host": "last", "public_key": KEY, "rack": "last"})
+    batch = {"type": "batch", "commands": [{"type": "rack.move", "rack": "last", "site": ""}] * 1000}
+    assert ctl.cluster.members[0].send_command(batch, timeout_s=120).json["error"]["code"] == "limit_exceeded"
 
 
 def test_removed_daemon_key_counts_as_missing(ctl):

@@ -9,7 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import check_promise, mark_known_issue
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.reporting_fleet import ReportingFleet, get_outcome, make_command, pause_process
 
 
@@ -255,6 +255,54 @@ def test_override_leaves_min_size_daemons_up_and_outside_a_maintenance(fleet, ar
     command = {"type": "override.set", "pool": "a", "pg": 0, "daemons": [0, 1, 5]}
     assert get_outcome(fleet.leader.send_command(command)) == "unsafe_change"
     set_override(fleet, [0, 2, 5])
+
+
+def test_removal_of_an_override_leaves_min_size_daemons_outside_a_maintenance(fleet):
+    removal = {"type": "override.remove", "pool": "a", "pg": 0}
+    fleet.cluster.apply_command(removal)
+    computed_ids = fleet.leader.get("/v1/placement?pool=a&pg=0&consistency=linearizable").json["daemons"]
+    other_ids = [daemon_id for daemon_id in range(12) if daemon_id not in computed_ids][:3]
+    set_override(fleet, other_ids)
+    for daemon_id in computed_ids[:2]:
+        fleet.cluster.apply_command({"type": "maintenance.enter", "scope": f"host:host{daemon_id}", "force": True})
+    assert get_outcome(fleet.leader.send_command(removal)) == "unsafe_change"
+    fleet.cluster.apply_command({"type": "maintenance.exit", "scope": f"host:host{computed_ids[0]}"})
+    assert get_outcome(fleet.leader.send_command(removal)) == "applied"
+
+
+def pin_wide_pool(fleet):
+    """The pool "wide" has four shards and three hosts. Returns a function that lists the daemons of its PG 0."""
+    commands = [make_command("update", daemon_id, host=f"host{daemon_id % 3}") for daemon_id in range(3, 12)]
+    commands += [
+        {"type": "pool.create", "name": "wide", "pg_count": 1, "erasure": {"k": 2, "m": 2}, "placement_version": 2},
+        {"type": "override.set", "pool": "wide", "pg": 0, "daemons": [0, 1, 2, 3], "pinned": True},
+    ]
+    fleet.cluster.apply_command({"type": "batch", "commands": [command | {"force": True} for command in commands]})
+    return lambda: fleet.leader.get("/v1/placement?pool=wide&pg=0&consistency=linearizable").json["daemons"]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        {"type": "override.remove", "pool": "wide", "pg": 0},
+        {"type": "override.set", "pool": "wide", "pg": 0, "daemons": [0, 1, 2, -1]},
+        {"type": "pool.update", "name": "wide", "pg_count": 2},
+    ],
+    ids=lambda command: command["type"],
+)
+def test_pg_leaves_no_pin_that_placement_cannot_complete(fleet, command):
+    pin_wide_pool(fleet)
+    assert get_outcome(fleet.leader.send_command(command)) == "unsafe_change"
+    fleet.cluster.apply_command(make_command("update", 11, host="host11", force=True))
+    assert get_outcome(fleet.leader.send_command(command)) == "applied"
+
+
+@mark_known_issue("T21", "placement replaces a pinned daemon only within the pool's rule")
+def test_shard_of_a_failed_daemon_gets_another_in_a_pool_with_too_few_hosts(fleet):
+    list_daemon_ids = pin_wide_pool(fleet)
+    shut_down_daemons(fleet, [3])
+    fleet.cluster.apply_command(make_command("mark_out", 3))
+    check_promise(is_reached_within(lambda: None not in list_daemon_ids(), 3), "a shard has no daemon")
 
 
 @mark_known_issue("A36", "daemons do not report which removed snapshots they have trimmed")

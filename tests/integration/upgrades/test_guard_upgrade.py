@@ -3,6 +3,7 @@
 import contextlib
 
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, mark_known_issue
 from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.reporting_fleet import ReportingFleet, get_outcome, make_command
 from harness.upgrades import replace_program, switch_module, transfer_leadership
@@ -40,3 +41,16 @@ def test_finalization_protects_the_disks_that_the_previous_release_has_imported(
     switch_module(member)
     ctl.run_command("daemon remove 0 3 --force --yes")
     assert [item["id"] for item in ctl.get_json("tombstone list")["items"]] == [0]
+
+
+@mark_known_issue("T22", "the previous release does not record which disk a declaration has named")
+def test_finalization_ends_the_declaration_for_a_disk_that_the_previous_release_has_returned(create_cluster):
+    cluster = create_cluster(PREVIOUS_PROGRAM, member_count=1)
+    (member,) = cluster.members
+    with contextlib.closing(ReportingFleet(cluster)):
+        for verb in ("replace", "mark_lost", "restore_disk"):
+            cluster.apply_command(make_command(verb, 0, force=True))
+    replace_program(member, "clustermapd")
+    switch_module(member)
+    item = Clustermapctl(cluster).get_json("daemon show 0")["item"]
+    check_promise(not item.get("lost_epoch"), "the returned disk is lost")
