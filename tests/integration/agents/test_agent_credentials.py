@@ -9,6 +9,7 @@ import pytest
 from harness import wait_until
 from harness.agents import Host
 from harness.clocks import SteppedClock
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.replica_connection import wait_for_warning
 
 
@@ -115,3 +116,24 @@ def test_member_without_quorum_and_with_a_slow_clock_replaces_no_credential(step
         cluster.members[0].start(command_prefix=issuer_clock.command_prefix)
         wait_until(lambda: "credential_ignored" in host.agent.log_file.read_text(), "the expired credential")
         host.start_reader(client_name="vm", command_prefix=clock.command_prefix).wait_for_status(uses_agent=True)
+
+
+@mark_known_issue("T3", "a member that has no majority's clocks signs by its own")
+def test_fast_clock_of_a_member_without_quorum_extends_no_credential(stepped_cluster, clock, issuer_clock):
+    cluster = stepped_cluster
+    with Host(cluster, "host0") as host:
+        host.attach_client("vm", command_prefix=clock.command_prefix)
+        cluster.wait_for_convergence()
+        cluster.kill_nodes()
+        host.agent.stop()
+        admission_file = host.agent.cache_directory / "admission"
+        admission = admission_file.read_bytes()
+        issuer_clock.set_day(36)
+        cluster.members[0].start(command_prefix=issuer_clock.command_prefix)
+        host.agent.start()
+        wait_until(lambda: admission_file.read_bytes() != admission, "the renewed credential")
+        cluster.kill_nodes()
+        clock.set_day(38)
+        reader = host.start_reader(client_name="vm", command_prefix=clock.command_prefix)
+        is_accepted = is_reached_within(lambda: reader.get_epoch() > 0, 60)
+    check_promise(not is_accepted, "a credential that was signed on day 30 is accepted on day 38")

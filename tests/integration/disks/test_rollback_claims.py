@@ -12,7 +12,7 @@ from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.agents import Agent, Host
 from harness.clustermapctl import Clustermapctl
-from harness.known_issues import is_reached_within
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.relay_connection import RelayConnection
 from harness.releases import OLD_PROGRAM, RELEASE_DIRECTORY, requires_release
 from harness.replica_connection import (
@@ -275,6 +275,22 @@ def test_epoch_without_a_generation_stops_no_cluster_that_has_kept_its_majority(
 
     assert not is_reached_within(has_stopped, timeout_s=3)
     create_daemons(cluster, [9])
+
+
+@mark_known_issue("A34", "a member that reboots without a voting majority takes this hello for a claim")
+def test_foreign_epoch_without_a_generation_stops_no_rebooted_cluster(create_cluster):
+    cluster = create_cluster(member_count=1)
+    (member,) = cluster.members
+    credentials = create_daemon(cluster, 0)
+    member.kill()
+    member.delete_memory_files()
+    member.start()
+
+    def has_stopped():
+        send_old_hello(member, credentials, 1000)
+        return "data_lost" in list_warning_codes(member)
+
+    check_promise(not is_reached_within(has_stopped, timeout_s=60), "the cluster has lost nothing, and stops")
 
 
 def test_discarded_epoch_without_a_generation_stops_no_rebooted_cluster(create_cluster):

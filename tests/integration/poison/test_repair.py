@@ -6,6 +6,7 @@ import pytest
 
 from harness import BINARY_DIRECTORY
 from harness.agents import create_key_file
+from harness.known_issues import check_promise, mark_known_issue
 from harness.replica_connection import make_local_command
 from harness.restores import run_restore, save_backup
 from harness.scripted_replica import get_message_type
@@ -82,6 +83,15 @@ def test_next_release_restores_a_map_from_which_a_referenced_record_is_deleted(c
     member.terminate()
     member.program = "clustermapd-next"
     run_restore(member, "--file", backup_file, "--pending-entries", "apply")
+
+
+@mark_known_issue("T6", "the rebuild removes references to missing records, and a host has no record")
+def test_deletion_of_the_last_daemon_of_a_host_deletes_its_attributes(create_cluster):
+    cluster = create_cluster(member_count=1)
+    create_host_daemon(cluster, 0)
+    cluster.apply_command({"type": "attribute.set", "scope": "host:h", "key": "key", "value": "value"})
+    assert delete_record(cluster.members[0], "t/daemon/0000000000") == ""
+    check_promise(list_items(cluster, "attributes") == [], "a host without daemons has an attribute")
 
 
 def test_rebuild_that_is_sent_again_to_a_new_leader_gets_its_result(create_cluster):

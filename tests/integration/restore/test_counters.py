@@ -6,10 +6,14 @@ import pytest
 
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
+from harness.floods import make_batch
+from harness.known_issues import check_promise, mark_known_issue
 from harness.restores import erase_member, finish_restore, restore_cluster, run_restore, save_backup
 from integration.restore.support import SHIFT_LIBRARY, create_pool, get_time_ms, write_cache
 
 DAY_MS = 86_400_000
+POOL_ID_ORIGIN_MS = 1_767_225_600_000
+MS_PER_POOL_ID = 250
 
 
 @pytest.fixture
@@ -106,3 +110,24 @@ def test_clock_that_is_behind_an_input_stops_the_restore(cluster, tmp_path, monk
         assert "s behind" in run_restore(member, *inputs, exit_code=1).stderr
         assert not list(member.data_directory.glob("before-restore*"))
         run_restore(member, *inputs, "--min-epoch", 1000)
+
+
+@mark_known_issue("T5", "a margin puts a generation's pool ids 4.6 hours ahead of the clock")
+def test_restore_that_sees_no_file_of_a_generation_repeats_none_of_its_pool_ids(cluster, tmp_path, monkeypatch):
+    backup_file = save_backup(cluster, tmp_path / "backup")
+    # The second restore sees the counters of the first, and continues a margin above them.
+    for _ in range(2):
+        restore_cluster(cluster, "--file", backup_file)
+    first_id = create_pool(cluster, "first")["id"]
+    pool = {"type": "pool.create", "pg_count": 1, "size": 3}
+    cluster.apply_command(make_batch([pool | {"name": f"pool{index}"} for index in range(900)]))
+    last_id = create_pool(cluster, "last")["id"]
+    erase_member(cluster.members[0])
+
+    # The last restore follows with a correct clock, once that reaches first_id, and at least an hour later.
+    delay_s = max(3600, (POOL_ID_ORIGIN_MS + first_id * MS_PER_POOL_ID - get_time_ms()) // 1000 + 1)
+    monkeypatch.setenv("LD_PRELOAD", str(SHIFT_LIBRARY))
+    monkeypatch.setenv("CLOCK_SHIFT_SECONDS", str(delay_s))
+    restore_cluster(cluster, "--file", backup_file)
+    pool_id = create_pool(cluster, "new")["id"]
+    check_promise(not first_id <= pool_id <= last_id, f"pool id {pool_id} repeats after {delay_s} s")

@@ -11,6 +11,7 @@ from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise, mark_known_issue
+from harness.load import CommandSender
 from harness.releases import PREVIOUS_RELEASE_DIRECTORY, requires_release
 from harness.replica_connection import wait_for_warning
 from harness.restores import erase_member, restore_cluster, run_restore, save_backup
@@ -186,3 +187,17 @@ def test_restore_from_a_cache_keeps_no_result_of_another_branch(fork, tmp_path):
     restore_cluster(cluster, *arguments)
     Clustermapctl(cluster).run_command(f"{FENCE_COMMAND.removesuffix(' --wait')} --request-id {FENCE_REQUEST_ID}")
     check_promise(list_items(cluster, "blocklist") != [], "the retry is answered with `applied`, without the fence")
+
+
+@mark_known_issue("S6", "the ancestry has the hashes of only the source's last 2,048 epochs")
+def test_daemon_far_behind_on_the_shorter_branch_keeps_the_restore_incomplete(fork):
+    cluster = fork.cluster
+    with CommandSender(cluster, 0, cluster.admin_token) as sender:
+        for index in range(2100):
+            sender.resolve_command({"type": "attribute.set", "scope": "cluster", "key": "count", "value": str(index)})
+    restore_cluster(cluster, kept_members=cluster.members, finishes=False)
+    fork.daemon.process.send_signal(signal.SIGCONT)
+    process = Clustermapctl(cluster).start_process("restore finish --wait-timeout 120")
+    error = process.communicate()[1]
+    assert process.returncode in (0, EXIT_REFUSED) and list_items(cluster, "blocklist") == [], error
+    check_promise(process.returncode == EXIT_REFUSED, "the restore is complete without the confirmed fence")
