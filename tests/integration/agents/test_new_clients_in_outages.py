@@ -3,7 +3,9 @@
 from harness import wait_until
 from harness.agents import Host
 from harness.clocks import SteppedClock
+from harness.epochs import advance_epoch
 from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.library import list_mark_copies
 from harness.tokens import hash_token
 
 TOPOLOGY_AND_POOLS = 3
@@ -51,3 +53,50 @@ def test_agent_serves_a_new_client_after_eight_days_without_a_member(create_clus
         clock.set_day(8)
         reader = host.start_reader(client_name="vm", command_prefix=clock.command_prefix)
         check_map_is_served(reader, lambda: reader.call_method("get_status")["error_count"] > 5)
+
+
+def run_direct_client(host, cache_directory):
+    """Returns a reader once it has a new epoch, and its cache has a map."""
+    reader = host.start_reader(client_name="vm", cache_directory=cache_directory)
+    reader.wait_for_epoch(advance_epoch(host.cluster))
+    wait_until((cache_directory / host.cluster.cluster_id / "snapshot").exists, "the cache's snapshot")
+    return reader
+
+
+def kill_reader(reader):
+    reader.process.kill()
+    reader.process.wait()
+
+
+def check_cache_is_served(host, cache_directory):
+    host.cluster.kill_nodes()
+    reader = host.start_reader(client_name="vm", cache_directory=cache_directory)
+    check_map_is_served(reader, lambda: reader.call_method("get_status")["error_count"] > 2)
+
+
+@mark_known_issue("A22", "without the mark's copy, nothing bounds the epoch that the killed process has seen")
+def test_killed_container_without_its_shared_memory_starts_from_its_cache(create_cluster, tmp_path):
+    with Host(create_cluster(member_count=1), "host0") as host:
+        host.agent.stop()
+        host.grant_client("vm")
+        kill_reader(run_direct_client(host, tmp_path / "cache"))
+        (mark_copy,) = list_mark_copies(tmp_path)
+        mark_copy.unlink()
+        check_cache_is_served(host, tmp_path / "cache")
+
+
+@mark_known_issue("S44", "the copy with the plain name counts as a lower bound for a cache that has no copy")
+def test_container_starts_from_its_cache_beside_a_later_one_with_the_same_path(create_cluster, tmp_path):
+    with Host(create_cluster(member_count=1), "host0") as host:
+        host.agent.stop()
+        host.grant_client("vm")
+        # Renaming stands for the mounts of two containers that share /dev/shm.
+        mount_path = tmp_path / "cache"
+        first = run_direct_client(host, mount_path)
+        first.process.communicate(timeout=60)
+        assert first.process.returncode == 0
+        mount_path.rename(tmp_path / "first")
+        kill_reader(run_direct_client(host, mount_path))
+        mount_path.rename(tmp_path / "second")
+        (tmp_path / "first").rename(mount_path)
+        check_cache_is_served(host, mount_path)

@@ -9,6 +9,7 @@ from clustermap.subscriber import Credentials, Sections, Subscriber, Subscriptio
 from harness import wait_until
 from harness.agents import Host
 from harness.epochs import advance_epoch
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.library import ClientError
 from harness.subscribers import create_daemon, grant_client
 
@@ -112,8 +113,8 @@ def test_python_subscriber(history, monkeypatch, uses_agent):
         assert daemon_pgs.update_map(subscriber) == ([], [], []) and daemon_pgs.pgs == set(expected_pgs)
 
 
-def test_each_relay_serves_an_epoch_that_only_one_member_retains(create_cluster):
-    cluster = create_cluster(member_count=3)
+def trim_epoch_on_two_members(cluster):
+    """Returns a client's credentials, and an epoch that only the third member retains."""
     trimming_members = cluster.members[:2]
     for member in trimming_members:
         member.terminate()
@@ -127,6 +128,29 @@ def test_each_relay_serves_an_epoch_that_only_one_member_retains(create_cluster)
         return all(member.get(f"/v1/epochs/{epoch}").status == 410 for member in trimming_members)
 
     wait_until(advance_and_check_trimming, "trimming")
+    return credentials, epoch
+
+
+@mark_known_issue("S38", "a relay asks only the members that it reaches")
+def test_epoch_that_only_a_stopped_member_retains_is_not_denied(create_cluster):
+    cluster = create_cluster(member_count=3)
+    credentials, epoch = trim_epoch_on_two_members(cluster)
+    cluster.members[2].kill()
+    cluster.wait_for_leader()
+    with Subscriber(cluster.client_config_file, credentials) as subscriber:
+        subscriber.wait_for_epoch(epoch)
+
+        def is_denied():
+            with pytest.raises(SubscriptionError) as raised:
+                subscriber.fetch_past_map(epoch)
+            return raised.value.code == "not_found"
+
+        check_promise(not is_reached_within(is_denied, 30), "the answer is not_found, which nobody retries")
+
+
+def test_each_relay_serves_an_epoch_that_only_one_member_retains(create_cluster):
+    cluster = create_cluster(member_count=3)
+    credentials, epoch = trim_epoch_on_two_members(cluster)
     expected_hash = cluster.members[2].get(f"/v1/epochs/{epoch}").json["hash"]
     for member in cluster.members:
         addresses = [("127.0.0.1", member.subscriber_port)]

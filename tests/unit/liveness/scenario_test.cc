@@ -370,6 +370,18 @@ TEST(WithoutProbes, HungOrIsolatedDaemonWithPeersInThreeOfEightRacksGoesDown) {
   }
 }
 
+// Known issue A15: without a proof, reports count only from three other racks.
+TEST(WithoutProbes, HungDaemonWithPeersInTwoOfEightRacksGoesDown) {
+  SimulatedFleet fleet({.racks_per_site = 8, .hosts_per_rack = 1}, 1);
+  for (Daemon& daemon : fleet.daemons) daemon.probes_witnesses = false;
+  add_peers_where(fleet, [](const Daemon& left, const Daemon& right) { return left.rack / 3 == right.rack / 3; });
+  fleet.run_for(2s);
+  fleet.daemons[5].is_hung = true;
+  isolate_daemons(fleet, select_rack(5));
+  fleet.run_for(11min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fleet.daemons[5].record.up), "record.up");
+}
+
 TEST(WithoutProbes, ThreeIsolatedRacksOfEightMarkNoOtherDown) {
   SimulatedFleet fleet({.racks_per_site = 8, .hosts_per_rack = 3}, 1);
   prepare_isolated_hosts(fleet, 0);
