@@ -27,3 +27,7 @@ makes a revocation grow a full map. A fix needs a command that deletes a namespa
 
 **Test.** `APoolWithTheNamespace…`, `NoNamespaceIsCreated…` and `ALargePool…` in `tests/unit/module/tenant_test.cc`.
 `tests/integration/security/test_token_scopes.py` has the expected failure.
+
+**A regression of the first fix.** A model testing it found that a handover was rejected. That batch detaches the last client before it attaches the
+next, so the namespace counted as new. If an operator had attached it under another tenant's grant, its orchestrator could not replace a failed
+writer. A namespace that the same request has changed is now exempt, because the grant already reached it. The test is `ANamespaceUnderTheGrant…`.

@@ -58,6 +58,11 @@ bool includes_grant(const fb::Client& client, const fb::Grant& grant) {
          });
 }
 
+bool has_changed_record(const Transaction& transaction, std::string_view key) {
+  const auto changes = transaction.get_changes();
+  return std::any_of(changes.rbegin(), changes.rend(), [&](const auto& change) { return change.key == key; });
+}
+
 }  // namespace
 
 std::string find_tenant(const Caller& caller) {
@@ -105,16 +110,19 @@ Status claim_pool_grants(Transaction& transaction, const Caller& caller, const f
   return {};
 }
 
-Status check_tenant_grants(const HostRecords& records, const Caller& caller, PoolId pool_id, const fb::Client& client) {
+Status check_tenant_grants(const Transaction& transaction, const Caller& caller, PoolId pool_id, std::string_view name,
+                           const fb::Client& client) {
   if (caller.role != Role::kOrchestrator) return {};
   const std::string prefix = make_tenant_grant_index_prefix(pool_id);
   for (auto key = HostRecords::seek_key(prefix); key;) {
     const size_t client_offset = key->rfind('/') + 1;
     const std::string tenant = key->substr(prefix.size(), client_offset - 1 - prefix.size());
-    if (!is_client_of_tenant(records, tenant, client)) {
-      const std::string name =
+    if (!is_client_of_tenant(transaction, tenant, client)) {
+      if (has_changed_record(transaction, map::make_namespace_key(pool_id, name))) return {};
+      const std::string client_name =
           caller.token->has_scoped_reads() ? std::string(map::kHiddenClientName) : key->substr(client_offset);
-      return make_error(kFailedPrecondition, "pool", "another tenant has granted the whole pool to client ", name,
+      return make_error(kFailedPrecondition, "pool", "another tenant has granted the whole pool to client ",
+                        client_name,
                         ", which could use the new namespace; remove that grant, or use an operator token");
     }
     key = HostRecords::seek_key(prefix, make_prefix_end(key->substr(0, client_offset)));

@@ -21,8 +21,10 @@ std::string make_tenant_grant_index_prefix(PoolId pool_id);
 // Call when `caller` has set grants or keys of `client`. `previous` is null for a new client. Sets `client.tenant`.
 Status claim_pool_grants(Transaction& transaction, const Caller& caller, const fb::Client* previous,
                          fb::ClientT& client);
-// Call before `caller` creates a namespace for `client`.
-Status check_tenant_grants(const HostRecords& records, const Caller& caller, PoolId pool_id, const fb::Client& client);
+// Call before `caller` attaches `client` to the namespace `name`, which has no attachment. One that had an attachment
+// earlier in the request, as in a handover, is not new.
+Status check_tenant_grants(const Transaction& transaction, const Caller& caller, PoolId pool_id, std::string_view name,
+                           const fb::Client& client);
 
 // Provides for the checks of this file and of module/snapshot_tenants.h.
 void estimate_tenant_fuel(const Caller& caller, std::string_view type_name, const JsonValue& fields,

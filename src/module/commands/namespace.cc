@@ -40,7 +40,7 @@ Status attach_client(Transaction& transaction, const Command& command) {
                                   .access = static_cast<uint8_t>(command.fields.get_number("access") + 1),
                                   .is_exclusive = command.fields.get_number("exclusive", was_exclusive ? 1 : 0) != 0};
   RETURN_IF_ERROR(found->record == nullptr
-                      ? check_tenant_grants(transaction, command.caller, found->pool_id, *found->client)
+                      ? check_tenant_grants(transaction, command.caller, found->pool_id, grant.name, *found->client)
                       : check_namespace_scope(transaction, command.caller, *found->record, found->previous, grant));
   RETURN_IF_ERROR(check_version(command, found->record == nullptr ? 0 : found->record->version()));
   RETURN_IF_ERROR(require_feature(transaction, restrict_force(command), Feature::kNamespaces));

@@ -102,6 +102,17 @@ TEST_P(TenantTest, NoNamespaceIsCreatedUnderTheGrantOfAnotherTenant) {
   EXPECT_EQ(apply_json(make_attachment("red-1"), "red"), "applied");
 }
 
+TEST_P(TenantTest, ANamespaceUnderTheGrantOfAnotherTenantIsHandedOver) {
+  map.apply_valid_command(make_grant("blue-1", kWholePool), "blue");
+  map.apply_valid_command(make_grant("red-2"), "red");
+  map.apply_valid_command(make_attachment("red-1"));
+  const json detachment{{"type", "namespace.detach"}, {"pool", "archive"}, {"namespace", "red-1"}, {"client", "red-1"}};
+  json attachment = make_attachment("red-2");
+  EXPECT_THAT(apply_json(make_batch({detachment, attachment}), "red"), testing::StartsWith("failed_precondition"));
+  attachment["namespace"] = "red-1";
+  EXPECT_EQ(apply_json(make_batch({detachment, attachment}), "red"), "applied");
+}
+
 TEST_P(TenantTest, ALargePoolOfOneTenantIsGranted) {
   for (int batch_index = 0; batch_index < 3; ++batch_index) {
     json commands = json::array();
