@@ -6,8 +6,9 @@
 
 **Cause.** The agent publishes the grant's epoch, fetches the whole map, and publishes the same epoch again. The subscriber compared only epochs.
 
-**Fix.** It also compares the sections, by the new `clustermap_get_sections`, and queues a snapshot that repeats the epoch. `state.sections` are those that it holds.
+**Fix.** It also compares the sections, by the new `clustermap_get_sections`, and updates `state` at once. The next update is a snapshot. `state.sections` are those that it holds.
+The first version queued a snapshot that repeated the epoch, which broke the promise that a client's epochs increase strictly.
 
-**Cost.** The package needs the library of 0.7. In C and C++, updates still increase strictly: `get_map()` has the sections at once, and the next update has a gap.
+**Cost.** The package needs the library of 0.7. A program that reads only updates gets the sections with the next epoch, as in C and C++.
 
 **Test.** `test_widened_grant_reaches_a_subscriber_of_a_filtered_host_without_a_later_epoch`.

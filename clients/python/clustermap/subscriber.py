@@ -78,10 +78,7 @@ class Sections(enum.IntFlag):
 
 @dataclass(frozen=True)
 class Update:
-    """A verified epoch. In `writes`, None deletes a record. A snapshot lists all records and may skip epochs.
-
-    It repeats the previous update's epoch if the sections of a widened grant arrive later than that epoch.
-    """
+    """A verified epoch. In `writes`, None deletes a record. A snapshot lists all records and may skip epochs."""
 
     epoch: int
     hash: bytes
@@ -147,6 +144,7 @@ class Subscriber:
         self._library = native.load_library()
         self._updates: collections.deque[Update] = collections.deque()
         self._returned_epoch = 0
+        self._needs_snapshot = False  # The sections of `state` have changed since the last queued update.
         self._error_count = 0
         self._timeout_suffix = ""  # Why the subscriber is stale or disconnected.
         self._refusal: SubscriptionError | None = None
@@ -342,12 +340,14 @@ class Subscriber:
             self._install_pending_map()
 
     def _install_pending_map(self) -> None:
-        """Applies it to `state` and queues its update, unless it is old. After an exception, it is still pending."""
+        """Applies it to `state`, and queues the update of a new epoch. After an exception, it is still pending."""
         new_map = self._pending_map
         if self._is_newer_map(new_map):
-            update = self._read_update(self._map, new_map)
+            update = self._read_update(new_map if self._needs_snapshot else self._map, new_map)
             steps = _list_update_steps(self.state, update)
-            steps.append(partial(self._updates.append, update))
+            if update.epoch > self.state.epoch:
+                steps.append(partial(self._updates.append, update))
+            steps.append(partial(setattr, self, "_needs_snapshot", update.epoch == self.state.epoch))
             steps.append(partial(setattr, self.state, "sections", self._get_sections(new_map)))
             steps += [partial(setattr, self, "_map", new_map), self._make_release_step(self._map)]
         else:

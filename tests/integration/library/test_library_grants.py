@@ -1,12 +1,13 @@
 """Subscribers whose grant gains or loses sections, and denials while a member is stale."""
 
 import contextlib
+import itertools
 import os
 import signal
 
 import pytest
 
-from clustermap.subscriber import Credentials, Sections, Subscriber, load_private_key
+from clustermap.subscriber import Credentials, MapState, Sections, Subscriber, load_private_key
 from harness import wait_until
 from harness.agents import Host
 from harness.subscribers import create_daemon
@@ -195,15 +196,20 @@ def test_widened_grant_reaches_a_subscriber_of_a_filtered_host_without_a_later_e
         epoch = host.grant_client("vm", sections=ALL_SECTIONS[:2])
         credentials = Credentials(load_private_key(host.key_file), client_name="vm")
         subscriber = host.enter_context(Subscriber(cluster.client_config_file, credentials))
-        subscriber.wait_for_epoch(epoch)
+        updates = subscriber.wait_for_epoch(epoch)
         assert subscriber.state.sections == Sections.TOPOLOGY | Sections.POOLS
         wait_until(lambda: "is_filtered=true" in host.agent.log_file.read_text(), "a filtered map")
         epoch = host.grant_client("vm", sections=ALL_SECTIONS)
-        update = subscriber.receive_update(30)
-        while not any(b"early" in key for key in update.writes):
-            update = subscriber.receive_update(30)
-        assert update.is_snapshot and update.epoch >= epoch and subscriber.state.sections == Sections.ALL
+        updates += subscriber.wait_for_epoch(epoch)
+        wait_until(lambda: not subscriber.is_stale() and subscriber.state.sections == Sections.ALL, "the new section")
         assert any(b"early" in key for key in subscriber.state.records)
+
+        updates += subscriber.wait_for_epoch(add_fence(cluster, "other", "late"))
+        assert all(first.epoch < second.epoch for first, second in itertools.pairwise(updates))
+        replayed_state = MapState(Sections.ALL)
+        for update in updates:
+            replayed_state.apply_update(update)
+        assert replayed_state == subscriber.state
 
 
 def test_past_map_has_no_record_of_a_section_that_the_grant_has_lost(create_cluster):
