@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 from clustermap import Client, RequestError
-from clustermap.subscriber import Credentials, Sections, Subscriber, SubscriptionError
+from clustermap.subscriber import Credentials, MapState, Sections, Subscriber, SubscriptionError
 from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
@@ -198,18 +198,21 @@ class ControlPlane(contextlib.ExitStack):
         wait_until(lambda: observations, f"the first map of {process.label}")
 
     def _record_maps(self, subscriber, label, observations):
+        """Applies each update to a map of its own, because `subscriber.state` already has all queued updates."""
+        state = MapState(subscriber.state.sections)
         with subscriber:
             while not self._stop_event.is_set():
                 try:
-                    if subscriber.receive_update(0.2) is None:
+                    if (update := subscriber.receive_update(0.2)) is None:
                         continue
                 except SubscriptionError as error:
                     assert error.code == "blocklisted", error
                     self.history.denied_instances.add(label)
                     return
-                records = sorted(entry for entry in subscriber.state.records.items() if entry[0][:1] in b"tp")
+                state.apply_update(update)
+                records = sorted(entry for entry in state.records.items() if entry[0][:1] in b"tp")
                 digest = hashlib.sha256(repr(records).encode()).hexdigest()
-                observations.append(MapObservation(subscriber.state.epoch, digest))
+                observations.append(MapObservation(update.epoch, digest))
 
     def _watch_as_tenant(self, since):
         """After the stop, it reads the watch up to the epoch of the lists."""
