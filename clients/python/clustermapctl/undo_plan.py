@@ -26,7 +26,6 @@ _AFFECTED_KINDS = {
 # These write no record of a daemon or a fence, despite their names.
 _UNRELATED_TYPES = ("daemon.confirm_alive", "daemon.set_source", "blocklist.confirm")
 _IRREVERSIBLE_TYPES = {
-    "cluster.restore": "restore again, with the archived store as --source",
     "restore.finish": "the subscribers have the restored map",
     "daemon.mark_down": "only its next boot marks a daemon up",
     "daemon.mark_lost": "its peers have already given up its data",

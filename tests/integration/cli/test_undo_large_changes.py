@@ -1,4 +1,4 @@
-"""`undo` of commands whose effects exceed one request or one preview, and of cluster operations."""
+"""`undo` of commands whose effects exceed one request or one preview."""
 
 import json
 
@@ -9,7 +9,6 @@ from clustermapctl.operation import UsageError
 from clustermapctl.undo_plan import plan_undo
 from clustermapctl.undo_result import check_restored_items
 from harness.clustermapctl import Clustermapctl
-from harness.restores import restore_cluster
 
 PUBLIC_KEY = "11qYAYKxCrfVS/7TyWQHOg7hcvPapiMlrwIaaPcHURo="
 
@@ -49,12 +48,3 @@ def test_record_that_a_truncated_preview_omits_is_checked(create_cluster):
             {"changes": [], "change_count": 1},
             lambda commands: client.preview_command({"type": "batch", "commands": commands}),
         )
-
-
-def test_restore_is_not_undone(create_cluster):
-    ctl = Clustermapctl(cluster := create_cluster(member_count=1))
-    ctl.run_command("backup save map.backup")
-    restore_cluster(cluster, "--file", cluster.directory / "map.backup")
-    log_index = next(item["log_index"] for item in ctl.get_json("audit")["items"] if "cluster.restore" in item["body"])
-    assert "it is a cluster operation" in ctl.run_command(f"undo {log_index} --yes", 2).stderr
-    assert [item["flag"] for item in ctl.get_json("flag list")["items"]] == ["pause"]

@@ -191,5 +191,6 @@ def test_file_of_removed_keys_has_none_of_an_earlier_restore(cluster):
 def test_undo_refuses_a_restore(cluster):
     tool = Clustermapctl(cluster)
     log_index = restore_cluster(cluster, "--file", save_backup(cluster, cluster.directory / "backup"))["log_index"]
-    assert "cluster.restore cannot be undone" in tool.run_command(f"undo {log_index} --yes", exit_code=2).stderr
+    stderr = tool.run_command(f"undo {log_index} --yes", exit_code=2).stderr
+    assert "cluster.restore cannot be undone: it is a cluster operation" in stderr
     assert list_values(cluster, "flags", "flag") == ["pause"]
