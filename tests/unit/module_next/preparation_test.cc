@@ -154,8 +154,11 @@ TEST_F(PreparationTest, DamageBeforeOrAfterTheStepsHasTheOutcomeOfAnUnpreparedAc
       {{{"s/x/format/7/stale", "a/client/stale"}, {"s/x/format/7/vm-1", std::nullopt}}, "applied"},
       {{{"a/client/vm-1", std::nullopt}}, "applied"},
       {{{"a/client/vm-1", "text"}}, "fault"},
-      {{{map::make_pool_key(3), std::nullopt}}, "fault"},
-      {{{map::make_daemon_key(4), std::nullopt}}, "fault"},
+      {{{map::make_pool_key(3), "text"}}, "fault"},
+      {{{map::make_daemon_key(4), "text"}}, "fault"},
+      // The migration deletes the references to a missing record.
+      {{{map::make_pool_key(3), std::nullopt}}, "applied"},
+      {{{map::make_daemon_key(4), std::nullopt}}, "applied"},
   };
   const TestMap initial_map = map;
   for (const auto& [repairs, expected_outcome] : cases) {
