@@ -145,10 +145,10 @@ AdmissionQueue::Ticket* AdmissionQueue::take_command(Duration now, bool is_place
   const auto get_finish_fuel = [this](const Ticket* ticket) {
     return ticket->flow_->virtual_fuel + get_work(*ticket).fuel;
   };
+  const auto get_rank = [this](const Flow* flow) {
+    return deferred_count_ == 0 ? std::pair<uint64_t, bool>() : std::pair(flow->failure_number, !flow->is_priority);
+  };
   const auto precedes = [&](const Ticket* ticket, const Ticket* other) {
-    const auto get_rank = [&](const Flow* flow) {
-      return deferred_count_ == 0 ? std::pair<uint64_t, bool>() : std::pair(flow->failure_number, !flow->is_priority);
-    };
     return other == nullptr || std::pair(get_rank(ticket->flow_), get_finish_fuel(ticket)) <
                                    std::pair(get_rank(other->flow_), get_finish_fuel(other));
   };
