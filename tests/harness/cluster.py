@@ -140,6 +140,17 @@ class Member(Node):
     def get(self, target: str, **options: Any) -> Response:
         return self.send_request("GET", target, **options)
 
+    def read_epochs(self, since: int, query: str, last_epoch: int | None = None, **options: Any) -> list[Any]:
+        """Returns the items up to `last_epoch`, by default the newest. A slow disk can end a page early."""
+        items: list[Any] = []
+        while last_epoch is None or since <= last_epoch:
+            limit = 1000 if last_epoch is None else min(1000, last_epoch + 1 - since)
+            response = self.get(f"/v1/epochs?since={since}&limit={limit}&{query}", **options)
+            assert response.status == 200, response.json
+            items += response.json["items"]
+            since, last_epoch = int(response.json["next_cursor"]), min(response.json["epoch"], last_epoch or 2**64)
+        return items
+
     def send_command(self, command: Any, **options: Any) -> Response:
         return self.send_request("POST", "/v1/commands", command, **options)
 

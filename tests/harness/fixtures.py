@@ -57,7 +57,7 @@ def list_all_records(member: Member, paths: Iterable[str] = ALL_LIST_PATHS) -> d
 
 def list_epochs(member: Member) -> list[Any]:
     oldest_epoch = member.get("/v1/epochs").json["oldest_epoch"]
-    return list(member.get(f"/v1/epochs?since={oldest_epoch}&limit=1000&previous_items=true").json["items"])
+    return member.read_epochs(oldest_epoch, "previous_items=true")
 
 
 def locate_objects(driver: LineProcess) -> list[Any]:

@@ -61,7 +61,7 @@ def test_watches_equal_the_history_across_a_rename_and_a_deletion_of_a_pool(memb
     member.kill()
     member.cluster.start()
     for query, items in zip(FILTERS, watched_items):
-        assert items and items == member.get(f"/v1/epochs?since={first_epoch}&{query.split('&limit')[0]}").json["items"]
+        assert items and items == member.read_epochs(first_epoch, query.split("&limit")[0])
 
 
 def test_timeout_moves_the_cursor_past_other_changes_but_never_back(member):

@@ -15,10 +15,8 @@ def apply_in_own_epoch(member, command):
     return epoch
 
 
-def list_changes(member, query):
-    response = member.get(f"/v1/epochs?{query}")
-    assert response.status == 200, response.json
-    return [change for epoch in response.json["items"] for change in epoch["changes"]]
+def list_changes(member, since, query, last_epoch=None):
+    return [change for epoch in member.read_epochs(since, query, last_epoch) for change in epoch["changes"]]
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -36,15 +34,12 @@ def test_renames_and_deletions_do_not_change_past_epochs(create_cluster, restart
     grant = {"type": "client.grant", "name": "vm-1", "public_keys": [PUBLIC_KEY], "pools": pools}
     grant_epoch = apply_in_own_epoch(member, grant)
     queries = [
-        f"since=2&limit={grant_epoch - 1}&{parameters}"
-        for parameters in (
-            "changes=true",
-            "name=volumes",
-            "name=pool:volumes&previous_items=true",
-            "kind=client&previous_items=true",
-        )
+        "changes=true",
+        "name=volumes",
+        "name=pool:volumes&previous_items=true",
+        "kind=client&previous_items=true",
     ]
-    expected_changes = [list_changes(member, query) for query in queries]
+    expected_changes = [list_changes(member, 2, query, grant_epoch) for query in queries]
     assert [len(changes) for changes in expected_changes] == [9, 2, 1, 1]  # The first pool also requires a feature.
 
     rename_epoch = apply_in_own_epoch(member, {"type": "pool.update", "name": "volumes", "new_name": "old"})
@@ -58,17 +53,17 @@ def test_renames_and_deletions_do_not_change_past_epochs(create_cluster, restart
         member.cluster.wait_for_leader()
 
     assert member.get(f"/v1/epochs/{grant_epoch}").json["changes"][0]["item"]["pools"] == pools
-    assert [list_changes(member, query) for query in queries] == expected_changes
+    assert [list_changes(member, 2, query, grant_epoch) for query in queries] == expected_changes
     for name in ("volumes", "old"):
-        [change] = list_changes(member, f"since={rename_epoch}&limit=1&name={name}")
+        [change] = list_changes(member, rename_epoch, f"name={name}", rename_epoch)
         assert (change["name"], change["item"]["name"]) == ("old", "old")
-    deletions = list_changes(member, f"since={deletion_epoch}&kind=pool,override,attribute")
+    deletions = list_changes(member, deletion_epoch, "kind=pool,override,attribute")
     assert sorted(change["name"] for change in deletions) == ["old", "old 5", "pool:old snapshot"]
 
     # These items can be written back.
-    query = f"since={grant_epoch}&limit=1&previous_items=true"
-    assert list_changes(member, query)[0]["item"]["pools"]["volumes"] == "rw"
-    assert list_changes(member, query + "&pool_names=epoch")[0]["item"]["pools"] == pools
+    query = "previous_items=true"
+    assert list_changes(member, grant_epoch, query, grant_epoch)[0]["item"]["pools"]["volumes"] == "rw"
+    assert list_changes(member, grant_epoch, query + "&pool_names=epoch", grant_epoch)[0]["item"]["pools"] == pools
 
 
 def test_pool_with_a_reused_id_does_not_change_the_epoch_of_the_deletion(create_cluster):

@@ -37,14 +37,17 @@ def ctl(open_cluster):
         yield tool
 
 
-def list_changes(ctl, query):
-    items = ctl.cluster.members[0].get(f"/v1/epochs?{query}").json["items"]
+def describe_changes(items):
     return [(change["operation"], change["kind"], change["name"]) for epoch in items for change in epoch["changes"]]
+
+
+def list_changes(ctl, query, since=1):
+    return describe_changes(ctl.cluster.members[0].read_epochs(since, query))
 
 
 def test_deletions_have_their_names(ctl):
     (epoch,) = [item["epoch"] for item in ctl.get_json("history pool volumes --limit 1")["items"]]
-    assert [change[1:] for change in list_changes(ctl, f"since={epoch}&changes=true") if change[0] == "delete"] == [
+    assert [change[1:] for change in list_changes(ctl, "changes=true", epoch) if change[0] == "delete"] == [
         ("override", "volumes 5"),
         ("pool", "volumes"),
         ("attribute", "pool:volumes snapshot/last"),
@@ -55,9 +58,9 @@ def test_deletions_have_their_names(ctl):
 
 def test_filters_select_kinds_and_whole_words(ctl):
     expected = [("put", "client", "vm-1"), ("put", "blocklist", "vm-1 a"), ("delete", "client", "vm-1")]
-    assert list_changes(ctl, "since=1&name=vm-1") == expected
-    assert list_changes(ctl, "since=1&name=vm-1&kind=client,pool") == expected[::2]
-    assert list_changes(ctl, "since=1&kind=blocklist")[-1] == ("delete", "blocklist", "192.0.2.0/24")
+    assert list_changes(ctl, "name=vm-1") == expected
+    assert list_changes(ctl, "name=vm-1&kind=client,pool") == expected[::2]
+    assert list_changes(ctl, "kind=blocklist")[-1] == ("delete", "blocklist", "192.0.2.0/24")
     assert ctl.cluster.members[0].get("/v1/epochs?kind=clients").status == 400
     lines = ctl.run_command("-o json watch --since 1 --kind client --name vm-1 --count 2").stdout.splitlines()
     assert [json.loads(line)["changes"][0]["operation"] for line in lines] == ["put", "delete"]
@@ -66,11 +69,11 @@ def test_filters_select_kinds_and_whole_words(ctl):
 def test_prefix_selects_names_by_their_first_characters(ctl):
     expected = [("put", "client", "vm-1"), ("put", "client", "vm-10"), ("delete", "client", "vm-1")]
     expected.append(expected[1])  # The deletion of its pool ends its grant.
-    assert list_changes(ctl, "since=1&kind=client&prefix=vm-") == expected
-    assert list_changes(ctl, "since=1&prefix=vm-10") == expected[1::2]
-    assert list_changes(ctl, "since=1&kind=client&prefix=vm&name=vm-1") == expected[::2]
-    assert list_changes(ctl, "since=1&prefix=m-1") == []
-    assert list_changes(ctl, "since=1&prefix=ima") == [("put", "pool", "images"), ("put", "pool", "volumes")]
+    assert list_changes(ctl, "kind=client&prefix=vm-") == expected
+    assert list_changes(ctl, "prefix=vm-10") == expected[1::2]
+    assert list_changes(ctl, "kind=client&prefix=vm&name=vm-1") == expected[::2]
+    assert list_changes(ctl, "prefix=m-1") == []
+    assert list_changes(ctl, "prefix=ima") == [("put", "pool", "images"), ("put", "pool", "volumes")]
     lines = ctl.run_command("-o json watch --since 1 --kind client --prefix vm- --count 2").stdout.splitlines()
     assert [json.loads(line)["changes"][0]["name"] for line in lines] == ["vm-1", "vm-10"]
 
@@ -78,17 +81,17 @@ def test_prefix_selects_names_by_their_first_characters(ctl):
 def test_long_poll_continues_past_other_changes(ctl):
     query = f"since={ctl.get_json('status')['epoch'] + 1}&kind=flag&wait_ms=60000"
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        changes = executor.submit(list_changes, ctl, query)
+        response = executor.submit(ctl.cluster.members[0].get, f"/v1/epochs?{query}")
         for command in ("attribute set cluster a 1", "attribute set cluster a 2", "flag set noin"):
             ctl.run_command(command)
-        assert changes.result() == [("put", "flag", "noin cluster")]
+        assert describe_changes(response.result().json["items"]) == [("put", "flag", "noin cluster")]
 
 
 def test_openapi_types_the_items_of_changes(ctl):
     member = ctl.cluster.members[0]
     schema = {"$ref": "#/components/schemas/Change", "components": member.get("/v1/openapi.json").json["components"]}
     validator = Draft202012Validator(schema)
-    items = member.get("/v1/epochs?since=1&previous_items=true").json["items"]
+    items = member.read_epochs(1, "previous_items=true")
     changes = [change for epoch in items for change in epoch["changes"]]
     for change in changes:
         validator.validate(change)

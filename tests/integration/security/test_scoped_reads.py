@@ -107,7 +107,7 @@ def test_own_records_are_visible(member, token):
     assert list_values("/v1/pools", "name") == (["blue"] if "pools" in SCOPES[token] else ["blue", "green"])
     assert list_values("/v1/daemons", "id") == [1]
     assert set(list_values("/v1/commands", "principal")) <= {token}
-    changes = list_changes(member.get("/v1/epochs?since=1&name=blue-1", token=token).json)
+    changes = list_changes({"items": member.read_epochs(1, "name=blue-1", token=token)})
     assert changes == [("blue-1", True), ("blue-1 a", True), ("blue-1", True)]
     for target in ("/v1/clients/blue-1", "/v1/sessions?client=blue-1", "/v1/topology", "/v1/placement?pool=blue&pg=0"):
         assert member.get(target, token=token).status == 200, target
@@ -153,7 +153,7 @@ def test_watch_of_namespaces_gets_each_change_of_a_shared_one(member):
         cluster.apply_command(make_detachment("unshared", other_name))
         cluster.apply_command(command)
         assert list_changes(json.load(watch.getresponse())) == [("blue shared", is_visible)]
-        page = member.get(f"/v1/epochs?since={since}&kind=namespace&name=blue+shared", token="by-prefix").json
+        page = {"items": member.read_epochs(since, "kind=namespace&name=blue+shared", token="by-prefix")}
         assert list_changes(page) == [("blue shared", is_visible)]
     cluster.apply_command(make_detachment("shared", other_name))
 
@@ -172,7 +172,7 @@ def test_client_that_leaves_the_scope_is_deleted_from_the_watch(member):
     epoch = member.cluster.apply_command(make_grant("blue-moved", blue="rw"))["epoch"]
     for pools in ({"green": "rw"}, {"green": "r"}, {"blue": "r"}):
         member.cluster.apply_command(make_grant("blue-moved", **pools))
-    page = member.get(f"/v1/epochs?since={epoch}&previous_items=true", token="by-both").json
+    page = {"items": member.read_epochs(epoch, "previous_items=true", token="by-both")}
     assert list_changes(page) == [("blue-moved", True), ("blue-moved", False), ("blue-moved", True)]
     assert "green" not in json.dumps(page)
 
