@@ -18,6 +18,8 @@ def empty_store(create_cluster):
     with Store(create_cluster(member_count=1, settings=SETTINGS)) as store:
         store.network = store.enter_context(DataNetwork(store.cluster))
         store.apply_command("feature.require", feature="acting_sets")
+        # Until the end of import_pool(), which may take longer than down_out_seconds.
+        store.apply_command("flag.set", flag="noout", scope="cluster")
         yield store
 
 
@@ -47,6 +49,7 @@ def import_pool(store):
     store.apply_command("client.grant", name="vm", public_keys=[store.public_key], pools={POOL_NAME: "rw"})
     store.names = [NAME]
     store.start_daemons([daemon for daemon in store.daemons if daemon.id not in (*HOLDER_IDS, 11)])
+    store.apply_command("flag.unset", flag="noout", scope="cluster")
 
 
 def list_out_ids(store):
@@ -100,11 +103,9 @@ def test_import_that_is_repeated_after_its_deletion_waits_for_its_holders(empty_
 @mark_known_issue("T20", "only a pin whose daemons have never booted gives its PG a past interval")
 def test_pg_waits_for_holders_that_have_booted_before_its_import(empty_store):
     store = empty_store
-    store.apply_command("flag.set", flag="noout", scope="cluster")
     create_daemons(store)
     start_daemons(store, 0, 2)
     stop_daemons(store, 0, 2)
     import_pool(store)
-    store.apply_command("flag.unset", flag="noout", scope="cluster")
     is_served = is_reached_within(lambda: store.list_results(type="get", name=NAME), 120)
     check_promise(not is_served, "the PG is served without the data of its holders")
