@@ -11,4 +11,4 @@ set was the alternative, but mixed with the acting set it can break the rule too
 
 **Cost.** A backfill that Ceph had begun starts again on another daemon.
 
-**Test.** `test_pg_dump_keeps_the_acting_sets_and_fills_their_gaps`, which now checks the placements of a cluster, with racks and sites.
+**Test.** `test_shards_of_a_failed_host_get_daemons_by_the_rule`. A test with one gap for each pool also passed without the fix.

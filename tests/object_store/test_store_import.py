@@ -5,6 +5,7 @@ import pytest
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
 from harness.known_issues import check_promise, is_reached_within, mark_known_issue
+from harness.reporting_fleet import get_outcome, make_command
 from object_store.network import DataNetwork
 from object_store.peering_support import NAME, start_daemons, stop_daemons
 from object_store.store import POOL_NAME, Client, Daemon, Store
@@ -56,12 +57,17 @@ def list_out_ids(store):
     return [daemon["id"] for daemon in store.get_json("/v1/daemons")["items"] if not daemon["in"]]
 
 
+def try_mark_out(store, daemon_id):
+    """A new controller waits for missing reports, for longer than an attempt of clustermapctl lasts."""
+    return get_outcome(store.cluster.resolve_command(make_command("mark_out", daemon_id)))
+
+
 def test_holder_stays_in_and_unerased_until_its_pg_is_active(store):
     ctl = Clustermapctl(store.cluster)
     wait_until(lambda: 11 in list_out_ids(store), "the mark-out of a daemon without data")
     assert list_out_ids(store) == [11]
     ctl.run_command("safe-to-stop --erase 0,2,4", 9)
-    assert "unsafe_change" in ctl.run_command("daemon mark-out 0", 3).stderr
+    assert try_mark_out(store, 0) == "unsafe_change"
     start_daemons(store, 0, 2)
     Client(store).write_object(NAME)
     wait_until(lambda: list_out_ids(store) == [4, 11], "the mark-out of the holder that the PG no longer needs")
@@ -92,8 +98,7 @@ def test_import_that_is_repeated_after_its_deletion_waits_for_its_holders(empty_
     create_daemons(store)
     import_pool(store)
     ctl.run_command("daemon release-disk 0 --force --yes")
-    for daemon_id in HOLDER_IDS:
-        assert "unsafe_change" in ctl.run_command(f"daemon mark-out {daemon_id}", 3).stderr
+    assert [try_mark_out(store, daemon_id) for daemon_id in HOLDER_IDS] == ["unsafe_change"] * 3
     ctl.run_command("daemon mark-out 0 2 4 --force --yes")
     store.wait_for_blocked_pg("it needs one of the daemons [0,2,4]")
     start_daemons(store, 0, 2)

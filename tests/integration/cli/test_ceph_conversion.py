@@ -126,6 +126,21 @@ def test_pg_dump_keeps_the_acting_sets_and_fills_their_gaps(create_cluster, dire
     assert [note.split(": ")[-1] for note in state["notes"] if "lack a copy" in note] == ["3.2", "8.0"]
 
 
+def test_shards_of_a_failed_host_get_daemons_by_the_rule(create_cluster, directory):
+    daemons = convert_dumps(directory)["daemons"]
+    failed_ids = {item["id"] for item in daemons if item["host"] == daemons[MAPPINGS["8.0"][0]]["host"]}
+    shards = {pg_id: ids for pg_id, ids in MAPPINGS.items() if pg_id.startswith("8.")}
+    shards = {pg_id: [NO_DAEMON if item in failed_ids else item for item in ids] for pg_id, ids in shards.items()}
+    write_pg_dump(directory, shards)
+    state = convert_dumps(directory, "pg-dump.json")
+    ctl = Clustermapctl(create_cluster(member_count=1))
+    ctl.run_command("apply -", input_text=json.dumps(state))
+    sites = {item["rack"]: item["site"] for item in state["racks"]}
+    for pg in range(len(shards)):
+        ids = ctl.cluster.members[0].get(f"/v1/placement?consistency=linearizable&pool=archive&pg={pg}").json["daemons"]
+        assert set(Counter(sites[daemons[item]["rack"]] for item in ids).values()) == {3}, pg
+
+
 def test_hosts_directly_under_the_root_share_a_rack(directory):
     dump = json.loads((directory / "crush-dump.json").read_text())
     hosts = [bucket for bucket in dump["buckets"] if bucket["type_name"] == "host" and "~" not in bucket["name"]]
