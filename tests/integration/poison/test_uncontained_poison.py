@@ -4,7 +4,6 @@ import contextlib
 import json
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 from harness.agents import Host
@@ -24,10 +23,11 @@ def test_poison_for_a_client_does_not_limit_its_valid_fences(create_cluster):
     cluster = create_cluster("clustermapd-faults", member_count=1)
     member, token = cluster.members[0], create_token(cluster, "mixed", "orchestrator")
     for index in range(5):
-        with ThreadPoolExecutor(32) as executor:
-            poisons = [make_unique_poison("worker_crash", "apply") for _ in range(64)]
-            list(executor.map(lambda poison: member.send_command(poison, token=token), poisons))
-        fence = {"type": "blocklist.add", "client": poisons[0]["client"], "instance_id": str(index)}
+        # A loop is charged by its fuel, and a large batch has the fuel limit that causes the largest debt.
+        poison = make_unique_poison("infinite_loop", "apply")
+        fence = {"type": "blocklist.add", "client": poison["client"], "instance_id": f"valid{index}"}
+        batch = make_batch([fence | {"instance_id": str(number)} for number in range(1000)])
+        member.send_command(batch | {"inject": poison["inject"]}, token=token)
         error = member.send_command(fence, token=token).json.get("error", {})
         check_promise(error.get("code") != "fault_rate_limited", f"the valid fence gets {error}")
 
