@@ -251,10 +251,12 @@ Command Workload::toggle_daemon() {
                        fmt::format(R"({{"type":"daemon.remove","id":{}}})", id));
 }
 
+// With `noout`, a host would count as in maintenance, and the guard would refuse some overrides of the workload.
 Command Workload::toggle_flag() {
   const std::string scope = "host:" + make_host_name(draw_zipf(size_.daemon_count));
-  const std::string fields = fmt::format(R"("flag":"noout","scope":"{}")", scope);
-  return toggle_record({kPut, map::make_flag_key("noout", scope)}, fmt::format(R"({{"type":"flag.set",{}}})", fields),
+  const std::string fields = fmt::format(R"("flag":"norecover","scope":"{}")", scope);
+  return toggle_record({kPut, map::make_flag_key("norecover", scope)},
+                       fmt::format(R"({{"type":"flag.set",{}}})", fields),
                        fmt::format(R"({{"type":"flag.unset",{}}})", fields));
 }
 
