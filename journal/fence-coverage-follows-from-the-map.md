@@ -44,5 +44,5 @@ need no order, but an index of the unlocated writers and of each host's instance
 ## What cannot be detected
 
 In run A, an instance is assigned to X and runs there. In run B it runs on Y, which has no agent and no daemon, and connects from an
-address that the map does not have. The relay gets the same hello from an unknown address in both, and must admit it in A. The same holds if the
-instance uses only its cache, or already runs on a silent Y when it is assigned to X.
+address that the map does not have. The relay gets the same hello from an unknown address in both, and must admit it in A. If Y has an agent, the runs differ, so the
+[remaining cases](misplaced-instances-were-not-reported.md) are open bugs.

@@ -19,9 +19,21 @@ constexpr size_t kMaxAgentQueryCount = 512;
 ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config, feed::Publisher& publisher)
     : member_process_count_(config.relay_process_count),
       publisher_(publisher),
-      gate_({.on_snapshot = [this] { publisher_.handle_snapshot(); },
-             .on_delta = std::bind_front(&feed::Publisher::handle_delta, &publisher),
-             .on_gap = std::bind_front(&feed::Publisher::handle_gap, &publisher)}),
+      gate_({.on_snapshot =
+                 [this] {
+                   publisher_.handle_snapshot();
+                   instances_.handle_epoch(nullptr);
+                 },
+             .on_delta =
+                 [this](const pb::EpochDelta& delta) {
+                   publisher_.handle_delta(delta);
+                   instances_.handle_epoch(&delta);
+                 },
+             .on_gap =
+                 [this](const pb::EpochDelta* merged_delta) {
+                   publisher_.handle_gap(merged_delta);
+                   instances_.handle_epoch(merged_delta);
+                 }}),
       replica_(loop, config, pb::ROLE_RELAY, kPublishedSections,
                {.on_snapshot = [this] { add_epoch(nullptr); },
                 .on_update =
@@ -30,7 +42,7 @@ ReplicaUpstream::ReplicaUpstream(net::EventLoop& loop, const NodeConfig& config,
                     },
                 .on_status = std::bind_front(&ReplicaUpstream::handle_status, this),
                 .on_routed_message = std::bind_front(&ReplicaUpstream::handle_query, this)}),
-      instances_(loop, replica_),
+      instances_(loop, replica_, publisher),
       barrier_timer_(loop),
       notices_(loop, replica_),
       peer_history_(loop, replica_) {
@@ -76,12 +88,6 @@ void ReplicaUpstream::handle_verdict(const CanaryGate::Verdict& verdict) {
     is_loading_good_epoch_ = false;
     if (state) gate_.release_last_good_epoch(*std::move(state));
   });
-}
-
-void ReplicaUpstream::report_instance(const feed::SessionRecord& session) {
-  if (session.identity.is_daemon()) return;
-  instances_.record_instance(session.identity.name, session.identity.instance_id,
-                             publisher_.get_sessions().is_misplaced(session) ? session.agent_host : "");
 }
 
 void ReplicaUpstream::handle_status() {

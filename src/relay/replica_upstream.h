@@ -4,9 +4,9 @@
 #include "feed/publisher/publisher.h"
 #include "relay/canary_gate.h"
 #include "relay/canary_link.h"
+#include "relay/client_session_reporter.h"
 #include "relay/notice_batcher.h"
 #include "relay/peer_history.h"
-#include "replica_client/instance_reporter.h"
 
 namespace clustermap::relay {
 
@@ -31,9 +31,9 @@ class ReplicaUpstream final : public feed::Upstream {
   bool try_request_verdict(const pb::AccessQuery& query, const VerdictHandler& on_done) override;
   void read_history(const pb::HistoryQuery& query, HistoryHandler on_done) override;
 
-  void report_attachment(const feed::SessionRecord& session) override { report_instance(session); }
+  void report_attachment(const feed::SessionRecord& session) override { instances_.report_attachment(session); }
   void report_held_epoch(const feed::SessionRecord& /*daemon*/) override {}
-  void report_detachment(const feed::SessionRecord& session) override { report_instance(session); }
+  void report_detachment(const feed::SessionRecord& session) override { instances_.report_detachment(session); }
   void report_daemon_delays(const pb::DaemonDelays& delays) override;
   bool is_listening() const override { return !replica_.get_status().listening_member_ids().empty(); }
   void report_claims(const pb::ClaimReport& report) override {
@@ -52,7 +52,6 @@ class ReplicaUpstream final : public feed::Upstream {
   // `delta` is null for a snapshot.
   void add_epoch(const pb::EpochDelta* delta);
   void start_agent_query(const pb::RoutedMessage::Address& gateway, const pb::RelayQuery& query);
-  void report_instance(const feed::SessionRecord& session);
   void handle_status();
   void handle_verdict(const CanaryGate::Verdict& verdict);
   void send_read_barrier();
@@ -68,7 +67,7 @@ class ReplicaUpstream final : public feed::Upstream {
   std::optional<CanaryLink> canary_;
   bool is_loading_good_epoch_ = false;
   ReplicaClient replica_;
-  InstanceReporter instances_;
+  ClientSessionReporter instances_;
   feed::HeldEpochEncoder held_epoch_encoder_;
   std::vector<std::function<void()>> barrier_handlers_;
   // Every admission needs a barrier, so those of a reconnect storm must share them.

@@ -4,6 +4,16 @@
 #include "feed/admission.h"
 
 namespace clustermap::client {
+namespace {
+
+// A client that uses no agent still runs on the host of the default one.
+std::string find_client_host(const ClientConfig& config, const SubscriptionOptions& options) {
+  if (options.daemon_id) return "";
+  const std::filesystem::path socket_path = options.agent_socket.value_or("");
+  return read_agent_host(socket_path.empty() ? get_agent_socket_path(config.cluster_id) : socket_path);
+}
+
+}  // namespace
 
 DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const ClientConfig& config,
                                    const SubscriptionOptions& options, SectionMask sections, const ClusterMap& held_map,
@@ -24,7 +34,7 @@ DirectConnection::DirectConnection(Owner& owner, net::Poller& poller, const Clie
            .cached_epoch = load_first_epoch(sections),
            .source_address = options.source_address,
            .follows_permitted_sections = requests_all_sections_,
-           .client_host = options.daemon_id ? "" : read_agent_host(options.agent_socket.value_or("")),
+           .client_host = find_client_host(config, options),
            .mark = cache != nullptr ? cache->get_cache().get_mark().proven_epoch.to_position() : pb::MapPosition()},
           *this),
       reads_(

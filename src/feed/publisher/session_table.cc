@@ -314,6 +314,12 @@ void SessionTable::visit_daemons(const std::function<void(const SessionRecord&)>
   for (auto entry = find_first({.kind = Kind::kDaemon}); entry != index_.end(); ++entry) visitor(**entry);
 }
 
+void SessionTable::visit_client_sessions(std::string_view client_name,
+                                         const std::function<void(const SessionRecord&)>& visitor) const {
+  auto entry = find_first({.name = std::string(client_name)});
+  for (; entry != index_.end() && (*entry)->identity.name == client_name; ++entry) visitor(**entry);
+}
+
 std::string SessionTable::describe_feature_gap(FeatureMask features) const {
   const auto describe_gap = [features](const Identity& identity) {
     const auto feature = static_cast<size_t>(std::countr_zero(features & ~identity.features));
@@ -342,12 +348,13 @@ void SessionTable::list_sessions(const std::string& client_name, pb::RelayAnswer
   }
 }
 
-bool SessionTable::is_misplaced(const SessionRecord& session) const {
+std::string_view SessionTable::find_misplaced_host(const SessionRecord& session) const {
   const Identity& identity = session.identity;
-  if (identity.is_daemon() || session.agent_host.empty()) return false;
+  const std::string_view host = session.agent_host.empty() ? identity.host : session.agent_host;
+  if (identity.is_daemon() || host.empty()) return {};
   const auto* client = map::find_decoded<fb::Client>(context_.get_records(), map::make_client_key(identity.name));
-  return client != nullptr && map::is_located_elsewhere(*client, identity.instance_id, session.agent_host) &&
-         is_authorized(session);
+  const bool is_misplaced = client != nullptr && map::is_located_elsewhere(*client, identity.instance_id, host);
+  return is_misplaced && is_authorized(session) ? host : std::string_view();
 }
 
 const SessionRecord* SessionTable::find_session(uint64_t id) const {

@@ -29,10 +29,12 @@ class SessionTable {
   // Call it periodically, so that the upstream also learns of a session that sends nothing.
   void verify_deferred_proofs();
 
-  // `visitor` must not change the table. Both include sessions that the agent may not speak for, but the first omits
+  // `visitor` must not change the table. All include sessions that the agent may not speak for, but the first omits
   // those that lack a proof.
   void visit_sessions(const std::function<void(const SessionRecord&)>& visitor) const;
   void visit_daemons(const std::function<void(const SessionRecord&)>& visitor) const;
+  void visit_client_sessions(std::string_view client_name,
+                             const std::function<void(const SessionRecord&)>& visitor) const;
   // The downstreams that lead to the daemon, if it can be asked for a beacon.
   std::set<DownstreamId> find_beacon_routes(DaemonId daemon_id) const;
   // At the relay of a rack: the downstreams whose daemons the map now places in another rack.
@@ -42,8 +44,8 @@ class SessionTable {
   std::string describe_feature_gap(FeatureMask features) const;
   // Lists the sessions of `client_name`, or of everyone if it is empty, up to a limit.
   void list_sessions(const std::string& client_name, pb::RelayAnswer& answer) const;
-  // Whether a client is attached to the agent of another host than that of its assignment.
-  bool is_misplaced(const SessionRecord& session) const;
+  // Returns the host of a client's agent or hello if its assignment names another, and otherwise an empty string.
+  std::string_view find_misplaced_host(const SessionRecord& session) const;
   // Returns null if the session has ended.
   const SessionRecord* find_session(uint64_t id) const;
   uint64_t get_last_id() const { return last_id_; }

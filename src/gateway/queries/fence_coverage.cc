@@ -104,7 +104,14 @@ class CoverageScan {
   bool is_admitted(const fb::Client& client, std::string_view instance_id) const {
     return map::admits_instance(client, instance_id) &&
            map::find_location_fence(records_, client, instance_id).empty() &&
-           !map::is_instance_blocklisted(records_, to_view(client.name()), instance_id);
+           !is_blocklisted_permanently(to_view(client.name()), instance_id);
+  }
+
+  // The fence of a host or a site outlasts an entry with a TTL.
+  bool is_blocklisted_permanently(std::string_view client_name, std::string_view instance_id) const {
+    const auto value = records_.find_record(map::make_instance_blocklist_key(client_name, instance_id));
+    const auto* entry = value ? map::decode_record<fb::BlocklistEntry>(*value) : nullptr;
+    return value && (entry == nullptr || entry->expires_at_ms() == 0);
   }
 
   void check_location(const fb::Client& client, const fb::InstanceLocation& location) {

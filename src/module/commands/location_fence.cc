@@ -40,7 +40,7 @@ bool admits_unlocated_instance(const fb::ClientT& client) {
 
 // Returns the instances that get the command's `host`.
 Result<std::vector<std::string>> select_hosted_instances(const Transaction& transaction, const fb::ClientT& client,
-                                                         const PreviousAssignment& previous) {
+                                                         const PreviousAssignment& previous, std::string_view host) {
   const auto is_new = [&](const std::string& id) { return !contains_id(previous.instance_ids, id); };
   // During a live migration, the source may have no host, and is not on that of the target.
   const bool has_new_instance = std::ranges::any_of(client.instance_ids, is_new);
@@ -50,6 +50,11 @@ Result<std::vector<std::string>> select_hosted_instances(const Transaction& tran
   }
   const bool may_be_running = (!previous.is_assigned || !has_new_instance) &&
                               client.unlocated_since_version != transaction.get_header().command_index;
+  const auto is_assigned_to_host = [&](const auto& location) {
+    return location->host == host && contains_id(client.instance_ids, location->instance_id);
+  };
+  // A repetition of the command that added the target must not give its host to the source.
+  if (!has_new_instance && std::ranges::any_of(client.locations, is_assigned_to_host)) ids.clear();
   if (ids.size() <= 1 || !may_be_running) return ids;
   return make_error(kFailedPrecondition, "host", "instances ", ids[0], " and ", ids[1],
                     " may already run on different hosts; assign the running one alone with its own host, and then add "
@@ -64,7 +69,7 @@ Status add_locations(const Transaction& transaction, fb::ClientT& client, const 
     if (location->host == host && location->site.empty() && contains_id(client.instance_ids, location->instance_id))
       location->site = site;
   }
-  const auto ids = select_hosted_instances(transaction, client, previous);
+  const auto ids = select_hosted_instances(transaction, client, previous, host);
   RETURN_IF_ERROR(ids);
   for (const std::string& id : *ids) {
     RETURN_IF_ERROR(check_not_just_fenced(transaction, "host", host));

@@ -1,20 +1,25 @@
 """Fences of hosts and sites, through clustermapctl, agents and relays."""
 
 import contextlib
+import ctypes
+import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from clustermap import records
-from clustermap.subscriber import Subscriber
+from clustermap.subscriber import Credentials, Subscriber, SubscriptionError, load_private_key
 from harness import wait_until
 from harness.agents import Host
 from harness.clustermapctl import Clustermapctl
+from harness.known_issues import check_promise, is_reached_within, mark_known_issue
 from harness.releases import PREVIOUS_PROGRAM, requires_release
 from harness.subscribers import create_daemon, grant_client
 
 EXIT_UNKNOWN_TARGET = 10
+CLONE_NEWNET = 0x40000000
 
 
 @pytest.fixture
@@ -60,6 +65,21 @@ def make_fence(host_name):
 
 def wait_for_session(ctl, name):
     wait_until(lambda: ctl.get_json(f"session list --client {name}")["items"], f"the session of {name}")
+
+
+def is_covered(cluster, host_name):
+    """Fences the host again."""
+    epoch = cluster.apply_command(make_fence(host_name))["epoch"]
+    response = cluster.members[0].get(f"/v1/fence-coverage?scope=host:{host_name}&min_epoch={epoch}")
+    assert response.status == 200, response
+    return response.json["covered"]
+
+
+def restart_gateway(member):
+    (process_id,) = member.find_process_ids("gateway")
+    os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: process_id not in member.find_process_ids("gateway"), "the end of the gateway")
+    wait_until(lambda: member.get("/v1/clients").status == 200, "a new gateway")
 
 
 @pytest.mark.parametrize("scope", ["host host1", "site east"])
@@ -125,6 +145,101 @@ def test_wait_names_an_instance_that_a_silent_agent_of_the_previous_release_has_
         wait_until(lambda: cluster.members[0].get(target).json["seen"], "the relay's report")
         old_host.agent.send_signal(signal.SIGSTOP)
         assert "'misplaced' on old" in ctl.run_command("host fence old --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+
+
+@requires_release
+def test_wait_names_a_misplaced_instance_for_as_long_as_an_agent_of_the_previous_release_serves_it(cluster, ctl):
+    with Host(cluster, "old", PREVIOUS_PROGRAM) as old_host:
+        start_writer(old_host, "misplaced").wait_until_attached()
+        wait_for_session(ctl, "misplaced")
+        ctl.run_command("client assign misplaced first --host storage")
+        wait_until(lambda: not is_covered(cluster, "old"), "the report of the false host")
+        restart_gateway(cluster.members[0])
+        wait_until(lambda: not is_covered(cluster, "old"), "the repeated report")
+        assert "'misplaced' on old" in ctl.run_command("host fence old --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+
+
+def test_wait_names_a_direct_instance_that_has_received_a_false_host(cluster, ctl, host):
+    host.agent.stop()
+    reader = start_writer(host, "misassigned")
+    ctl.run_command("client assign misassigned first --host storage")
+    reader.wait_for_status(is_denied=True)
+    wait_until(lambda: not is_covered(cluster, "host1"), "the relay's report")
+
+
+def test_instance_with_fixed_relays_is_denied_on_another_host(cluster, ctl, host, monkeypatch):
+    monkeypatch.setenv("CLUSTERMAP_AGENT_SOCKET", str(host.agent.socket_path))
+    host.grant_client("misplaced", pools={"volumes": "rw"})
+    epoch = ctl.get_json("client assign misplaced first --host storage")["epoch"]
+    credentials = Credentials(load_private_key(host.key_file), client_name="misplaced", instance_id="first")
+    addresses = [("127.0.0.1", cluster.members[0].subscriber_port)]
+    with Subscriber(cluster.client_config_file, credentials, addresses=addresses) as subscriber:
+        with pytest.raises(SubscriptionError, match="runs on host host1"):
+            subscriber.wait_for_epoch(epoch)
+
+
+def test_repeated_start_of_a_migration_leaves_the_source_running(ctl, host):
+    source = start_writer(host, "vm").wait_until_attached()
+    ctl.run_command("client assign vm first")
+    for _ in range(2):
+        ctl.run_command("client assign vm first second --host storage")
+    assert [location["instance_id"] for location in ctl.get_json("client show vm")["item"]["locations"]] == ["second"]
+    source.wait_for_epoch(host.grant_client("other"))
+    assert "vm" in ctl.run_command("host fence host1 --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+
+
+def test_wait_does_not_rely_on_a_blocklist_entry_that_expires(cluster, ctl, host):
+    host.grant_client("vm", pools={"volumes": "rw"})
+    ctl.run_command("client assign vm first")
+    command = {"type": "blocklist.add", "client": "vm", "instance_id": "first"}
+    cluster.apply_command(command | {"ttl_seconds": 3600})
+    assert "vm" in ctl.run_command("host fence host1 --wait", exit_code=EXIT_UNKNOWN_TARGET).stderr
+    cluster.apply_command(command)
+    ctl.run_command("host fence host1 --wait")
+
+
+@mark_known_issue("T40", "only a gateway's memory has the host of an ended session, and only if that was misplaced")
+@pytest.mark.parametrize("restarts_member", [False, True])
+def test_coverage_names_an_instance_with_a_false_host_after_its_session(cluster, ctl, host, restarts_member):
+    reader = start_writer(host, "misassigned").wait_until_attached()
+    wait_for_session(ctl, "misassigned")
+    if not restarts_member:
+        reader.process.send_signal(signal.SIGSTOP)
+        host.agent.stop(signal.SIGKILL)
+        wait_until(lambda: not ctl.get_json("session list --client misassigned")["items"], "the end of the session")
+    ctl.run_command("client assign misassigned first --host storage")
+    if restarts_member:
+        wait_until(lambda: not ctl.get_json("session list --client misassigned")["items"], "the end of the session")
+        wait_until(lambda: not is_covered(cluster, "host1"), "the relay's report")
+        cluster.members[0].kill()
+        cluster.start()
+    check_promise(not is_covered(cluster, "host1"), "the fence of host1 counts as complete without the instance")
+
+
+@pytest.fixture
+def routable_source_address():
+    """Moves this thread into a network namespace in which connections to 127.0.0.1 come from 192.0.2.7."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net", "rb") as original_namespace:
+        if libc.unshare(CLONE_NEWNET) != 0:
+            pytest.skip("needs a network namespace")
+        try:
+            commands = "link set lo up\naddress add 192.0.2.7 dev lo\n"
+            commands += "route replace local 127.0.0.1 dev lo table local src 192.0.2.7\n"
+            subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
+            yield
+        finally:
+            assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
+
+
+@mark_known_issue("T41", "relays know the addresses of daemons, but not those of agents")
+def test_direct_instance_at_the_address_of_another_hosts_agent_is_noticed(routable_source_address, cluster, host):
+    host.grant_client("container", pools={"volumes": "rw"})
+    cluster.apply_command({"type": "client.assign", "name": "container", "instance_ids": ["first"], "host": "storage"})
+    reader = host.start_reader(client_name="container", instance_id="first", socket_path=cluster.directory / "absent")
+    wait_until(lambda: reader.get_epoch() > 0 or reader.call_method("get_status")["is_denied"], "the relay's answer")
+    is_noticed = reader.get_epoch() == 0 or is_reached_within(lambda: not is_covered(cluster, "host1"), 2)
+    check_promise(is_noticed, "the instance is admitted, and the fence of host1 counts as complete without it")
 
 
 @pytest.mark.parametrize("scope", ["host fence host1", "site fence east"])

@@ -212,6 +212,8 @@ TEST_F(LocationFenceTest, SourceOfAMigrationDoesNotGetTheHostOfTheTarget) {
   const uint64_t version = get_item("/v1/clients/vm-0").at("version");
   EXPECT_EQ(get_item("/v1/clients/vm-0").at("locations"),
             (json{{{"instance_id", "b"}, {"host", "host-2"}, {"site", "west"}, {"version", version}}}));
+  assign_client("ab", "host-2");
+  EXPECT_EQ(get_item("/v1/clients/vm-0").at("locations").size(), 1) << "after a repetition";
   assign_client("ab", "host-0");
   EXPECT_EQ(count_clients_on("host-0") + count_clients_on("host-2"), 2);
   map.apply_valid_command(make_fence("host", "host-0"));
