@@ -119,7 +119,7 @@ def test_barrier_counts_a_deleted_pool_that_cut_off_daemons_still_serve(store, r
             store.cluster.start()
         wait_until(lambda: not wait_for_decided_barrier(store, epoch, "client=neighbor"), "the other client's barrier")
         for scope in ("", "client=vm"):
-            assert wait_for_decided_barrier(store, epoch, scope) == PENDING_PGS, scope
+            assert wait_for_decided_barrier(store, epoch, scope) == [{"pool": f"deleted/{store.pool_id}", "pg": 0}]
         write_until_acknowledged(primary, "revoked")
     wait_until(lambda: request_barrier(store, epoch, 4000)["reached"], "the barrier")
 

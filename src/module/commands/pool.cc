@@ -250,7 +250,9 @@ Status delete_pool(Transaction& transaction, const Command& command) {
   if (transaction.seek_key(grant_prefix)) {
     RETURN_IF_ERROR(require_force(command, "name", "clients have grants for pool ", pool->name));
   }
-  const fb::DeletedPoolT deleted{.pool_id = pool->id, .name = pool->name, .epoch = transaction.get_header().epoch};
+  // It copies no text of the pool, because native code may fail on that, and the deletion is the repair.
+  const fb::DeletedPoolT deleted{
+      .pool_id = pool->id, .name = concatenate_text("deleted/", pool->id), .epoch = transaction.get_header().epoch};
   transaction.send_write(map::make_deleted_pool_key(deleted.pool_id, deleted.epoch), map::encode_record(deleted));
   delete_acting_sets(transaction, pool->id);
   RETURN_IF_ERROR(transaction.delete_record(map::make_pool_key(pool->id)));
