@@ -116,7 +116,8 @@ class Controller {
   };
 
   GuardedPipeline make_guarded_pipeline(GuardedCommands::Kind kind) {
-    return {{kind, replica_.get_state(), capacity_, std::bind_front(&Controller::submit_permitted_command, this)}};
+    return {
+        {kind, replica_.get_state(), capacity_, std::bind_front(&Controller::submit_permitted_command, this, kind)}};
   }
 
   ServiceTime get_service_time() const { return std::chrono::duration_cast<ServiceTime>(service_time_); }
@@ -275,14 +276,22 @@ class Controller {
     submit_commands(pool_steps_, pool_stepper_.list_steps(records_, replica_.get_state().epoch, is_clean, now));
   }
 
-  void submit_permitted_command(std::string body, std::string permit, GuardedCommands::ReplyHandler on_reply) {
+  // After a stale permit, the leader holds other changes of placement until the same request id has a result.
+  void submit_permitted_command(GuardedCommands::Kind kind, std::string body, std::string permit,
+                                GuardedCommands::ReplyHandler on_reply) {
     pb::ReplicaRequest request;
-    add_command(request, std::move(body)).set_evidence(std::move(permit));
+    pb::Command& command = add_command(request, std::move(body));
+    command.set_evidence(std::move(permit));
+    if (const auto stale_entry = stale_request_ids_.extract(kind)) command.set_request_id(stale_entry.mapped());
+    const std::string request_id = command.request_id();
     request.mutable_submit()->set_single_epoch(true);
-    replica_.send_request(std::move(request), [on_reply = std::move(on_reply)](const pb::ReplicaEvent& reply) {
-      log_unapplied_commands(reply);
-      on_reply(reply);
-    });
+    replica_.send_request(std::move(request),
+                          [this, kind, request_id, on_reply = std::move(on_reply)](const pb::ReplicaEvent& reply) {
+                            log_unapplied_commands(reply);
+                            if (get_command_error(reply).code() == ErrorCode::kStaleEvidence)
+                              stale_request_ids_[kind] = request_id;
+                            on_reply(reply);
+                          });
   }
 
   void request_beacons(ServiceTime now) {
@@ -390,6 +399,7 @@ class Controller {
   GuardedPipeline mark_outs_ = make_guarded_pipeline(GuardedCommands::Kind::kMarkOut);
   GuardedPipeline mark_ins_ = make_guarded_pipeline(GuardedCommands::Kind::kMarkIn);
   GuardedPipeline pool_steps_ = make_guarded_pipeline(GuardedCommands::Kind::kPoolStep);
+  std::map<GuardedCommands::Kind, std::string> stale_request_ids_;
   net::Timer tick_timer_;
   net::Clock::time_point last_tick_time_ = net::Clock::now();
   net::Clock::duration service_time_{};

@@ -12,6 +12,8 @@ namespace clustermap::controller {
 namespace {
 
 constexpr int kIdleTimeFactor = 3;
+// After this many in a round, a group with a stale permit waits for the next round.
+constexpr int kMaxStalePermitCount = 4;
 
 std::set<std::string_view> list_racks_with_up_daemon(const RecordReader& records) {
   std::set<std::string_view> racks;
@@ -24,6 +26,11 @@ std::set<std::string_view> list_racks_with_up_daemon(const RecordReader& records
 }
 
 }  // namespace
+
+const pb::CommandError& get_command_error(const pb::ReplicaEvent& reply) {
+  const auto& answers = reply.submit_reply().answers();
+  return answers.empty() ? pb::CommandError::default_instance() : answers[0].result().error();
+}
 
 CommandBodies GuardedCommands::set_commands(const std::vector<PlannedCommand>& commands, ServiceTime now) {
   now_ = now;
@@ -73,6 +80,7 @@ void GuardedCommands::start_round() {
   std::ranges::reverse(groups_);
   round_start_time_ = net::Clock::now();
   has_held_command_ = false;
+  stale_permit_count_ = 0;
   judge_next_group();
 }
 
@@ -145,11 +153,13 @@ void GuardedCommands::handle_verdict(const CommandBodies& group, bool is_preview
 
 // The commands before a rejected one are judged again, and the others wait with it.
 void GuardedCommands::handle_reply(const CommandBodies& group, const pb::ReplicaEvent& reply) {
-  const auto& answers = reply.submit_reply().answers();
-  const pb::CommandError& error = answers.empty() ? pb::CommandError::default_instance() : answers[0].result().error();
-  if (!error.code().empty() && error.code() != ErrorCode::kStaleEvidence) {
+  const pb::CommandError& error = get_command_error(reply);
+  if (error.code() == ErrorCode::kStaleEvidence) {
+    // The leader now holds other changes of placement for the next attempt.
+    if (++stale_permit_count_ <= kMaxStalePermitCount) groups_.push_back(group);
+  } else if (!error.code().empty()) {
     const size_t rejected_index = std::min<size_t>(error.command_index(), group.size() - 1);
-    rejections_.add_answers({group[rejected_index]}, answers, now_);
+    rejections_.add_answers({group[rejected_index]}, reply.submit_reply().answers(), now_);
     for (size_t index = rejected_index; index < group.size(); ++index) {
       const auto entry = entries_.find(group[index]);
       if (entry == entries_.end()) continue;

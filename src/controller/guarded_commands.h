@@ -6,6 +6,9 @@
 
 namespace clustermap::controller {
 
+// Returns the error in the result of a submission of one command. Its code is empty if there is none.
+const pb::CommandError& get_command_error(const pb::ReplicaEvent& reply);
+
 // Takes the controller's commands of one kind through the capacity guard, and holds those that do not fit.
 //
 // The daemons that are due together are judged and applied as one atomic batch, so they make one epoch, and a set that
@@ -57,6 +60,7 @@ class GuardedCommands {
   net::Clock::time_point round_start_time_;
   net::Clock::time_point next_round_time_;
   bool has_held_command_ = false;
+  int stale_permit_count_ = 0;  // Of the current round.
   RejectedCommands rejections_;
 };
 

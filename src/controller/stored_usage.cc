@@ -20,7 +20,7 @@
 namespace clustermap::controller {
 namespace {
 
-constexpr std::string_view kFactorName = "factor";
+constexpr std::string_view kFactorName = map::kUsageFactorKey.substr(map::kStoredUsagePrefix.size());
 constexpr std::string_view kDaemonsPrefix = "daemons.";
 constexpr std::string_view kPgsPrefix = "pgs.";
 constexpr uint32_t kDaemonGroupSize = 64;

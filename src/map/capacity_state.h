@@ -17,6 +17,8 @@ inline constexpr std::string_view kCapacityStateKey = "s/capacity/state";
 inline constexpr std::string_view kStoredUsagePrefix = "s/capacity/usage/";
 // Exists while the pools have enough data to take some daemon above the move limit. A boot then defers its mark-in.
 inline constexpr std::string_view kMayOverfillKey = "s/capacity/usage/may_overfill";
+// Exists while some pool has data. The boot of a disk whose size is still unknown then defers its mark-in.
+inline constexpr std::string_view kUsageFactorKey = "s/capacity/usage/factor";
 // For each daemon whose latest boot has deferred its mark-in. The value is the `up_from_epoch` of that boot.
 inline constexpr std::string_view kDeferredMarkInPrefix = "s/capacity/mark-in/";
 

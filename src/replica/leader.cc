@@ -425,7 +425,8 @@ void Leader::handle_installation(const Installation& installation) {
     } else {
       queue_.charge_result(admitted, result, execution->fault_fuel_used(), context_.now);
     }
-    placement_hold_.record_result(result, context_.now);
+    if (!is_deferred && result.error().code() != ErrorCode::kFuelUnderestimated)
+      placement_hold_.record_result(admitted.request_key, result, context_.now);
     const auto write_result = [&](const Waiter& waiter, pb::SubmitAnswer& answer) {
       set_answer(answer, result, waiter.body_hash);
     };

@@ -5,7 +5,8 @@
 
 namespace clustermap::replica {
 
-void PlacementHold::record_result(const pb::CommandResult& result, paxos::Duration now) {
+void PlacementHold::record_result(const std::string& request_key, const pb::CommandResult& result,
+                                  paxos::Duration now) {
   const bool is_stale = result.has_error() && result.error().code() == ErrorCode::kStaleEvidence;
   if (is_stale && result.error().message() == abi::kStalePlacementMessage) {
     if (now >= end_time_ || requests_.empty()) {
@@ -14,9 +15,9 @@ void PlacementHold::record_result(const pb::CommandResult& result, paxos::Durati
       start_time_ = std::max(now, end_time_ + (end_time_ - start_time_) / 2);
       end_time_ = start_time_ + kMaxDuration;
     }
-    requests_.emplace(result.principal(), result.request_id());
+    requests_.insert(request_key);
   } else if (!is_stale && now < end_time_) {
-    requests_.erase({result.principal(), result.request_id()});
+    requests_.erase(request_key);
     if (requests_.empty()) end_time_ = std::max(now, start_time_);
   }
 }

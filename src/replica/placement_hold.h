@@ -15,11 +15,12 @@ class PlacementHold {
   // A hold ends earlier once each command that it serves has another result than `stale_evidence`.
   static constexpr paxos::Duration kMaxDuration = std::chrono::seconds(2);
 
-  void record_result(const pb::CommandResult& result, paxos::Duration now);
+  // `request_key` names the request, because a result with `stale_evidence` has no request id.
+  void record_result(const std::string& request_key, const pb::CommandResult& result, paxos::Duration now);
   bool is_active(paxos::Duration now) const { return start_time_ <= now && now < end_time_; }
 
  private:
-  std::set<std::pair<std::string, std::string>> requests_;  // Principal and request id.
+  std::set<std::string> requests_;  // Their keys.
   paxos::Duration start_time_{};
   paxos::Duration end_time_{};
 };

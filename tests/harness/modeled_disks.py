@@ -26,6 +26,7 @@ class ModeledDisks:
         self.cluster, self.member = cluster, cluster.members[0]
         self.copy_bytes = 68_000
         self.is_recovering = True
+        self.capacity_bytes: dict[int, int] = {}  # By daemon, in place of CAPACITY_BYTES.
         self._connections: dict[int, Any] = {}
         self._lock = threading.Lock()  # For the connections.
         for daemon_id in range(9):
@@ -72,7 +73,7 @@ class ModeledDisks:
         self._stopped_ids = self._stopped_ids | {daemon_id}
 
     def add_daemon(self, daemon_id: int, **fields: Any) -> None:
-        """Creates and boots a further disk of the same size."""
+        """Creates and boots a further disk."""
         with self._lock:
             self._connect_daemon(daemon_id, **fields)
             wait_until(self._boot_daemons, "the boot")
@@ -105,8 +106,9 @@ class ModeledDisks:
         ]
         for daemon_id, connection in self._connections.items():
             used_bytes = sum(size for size, ids in zip(sizes, self._holder_ids) if daemon_id in ids)
-            report = {"epoch": epoch, "pgs": pgs, "used_bytes": used_bytes, "capacity_bytes": self.CAPACITY_BYTES}
-            notice = {"shutdown": True} if daemon_id in stopped_ids else {"status_report": report}
+            capacity_bytes = self.capacity_bytes.get(daemon_id, self.CAPACITY_BYTES)
+            report = {"epoch": epoch, "pgs": pgs, "used_bytes": used_bytes, "capacity_bytes": capacity_bytes}
+            notice: Any = {"shutdown": True} if daemon_id in stopped_ids else {"status_report": report}
             with contextlib.suppress(OSError):  # A removal disconnects its daemon.
                 connection.send_request(notice=notice)
 

@@ -22,6 +22,11 @@ const fb::Daemon* decode_daemon(OptionalValue value) {
 
 bool is_active_daemon(const fb::Daemon* daemon) { return daemon != nullptr && is_active(*daemon); }
 
+bool is_activation(std::string_view key, OptionalValue previous_value, OptionalValue value) {
+  return key.starts_with(map::kDaemonPrefix) && is_active_daemon(decode_daemon(value)) &&
+         !is_active_daemon(decode_daemon(previous_value));
+}
+
 class FieldHasher {
  public:
   explicit FieldHasher(uint64_t key_hash) : hash_(key_hash) {}
@@ -68,13 +73,13 @@ bool names_number(const abi::Claims& permit, ClaimKind kind, uint64_t number) {
   return permit.list_numbers(kind) == std::vector{number};
 }
 
-Status check_permit(const abi::Claims& permit, const map::CapacityState& state, bool is_controller) {
+Status check_permit(const abi::Claims& permit, const map::CapacityState& state) {
   if (permit.contains(ClaimKind::kMoveIndex)) {
     if (names_number(permit, ClaimKind::kMoveIndex, state.move_index)) return {};
-    // The controller repeats a command under another request id, so a hold of placement would not end with it.
-    if (!is_controller) return make_error(kStaleEvidence, "", abi::kStalePlacementMessage);
-  } else if (names_number(permit, ClaimKind::kCapacityGeneration, state.generation) ||
-             names_number(permit, ClaimKind::kStrictCapacityGeneration, state.strict_generation)) {
+    return make_error(kStaleEvidence, "", abi::kStalePlacementMessage);
+  }
+  if (names_number(permit, ClaimKind::kCapacityGeneration, state.generation) ||
+      names_number(permit, ClaimKind::kStrictCapacityGeneration, state.strict_generation)) {
     const std::vector<uint64_t> deadlines = permit.list_numbers(ClaimKind::kDeadline);
     if (!deadlines.empty() && static_cast<int64_t>(deadlines.front()) >= state.move_time_ms) return {};
   }
@@ -137,12 +142,11 @@ void CapacityPermit::add_claims(Transaction& transaction) {
     if (!change.is_judged) unjudged_records.emplace_back(ClaimKind::kForcedRecord, change.key_hash);
     FieldHasher hasher(change.key_hash);
     if (value) add_judged_fields(hasher, key, *value);
-    if (key.starts_with(map::kDaemonPrefix) && is_active_daemon(decode_daemon(value))) {
-      if (const fb::Daemon* previous = decode_daemon(previous_value); !is_active_daemon(previous)) {
-        // An inactive daemon changes its location within a generation, and the bound has only the latest one.
-        hasher.add_numbers({previous == nullptr ? 0 : previous->version()});
-        activated_ids_.push_back(map::parse_key_number(key));
-      }
+    if (is_activation(key, previous_value, value)) {
+      // An inactive daemon changes its location within a generation, and the bound has only the latest one.
+      const fb::Daemon* previous = decode_daemon(previous_value);
+      hasher.add_numbers({previous == nullptr ? 0 : previous->version()});
+      activated_ids_.push_back(map::parse_key_number(key));
     }
     fields_hash += hasher.get_hash();
   }
@@ -178,7 +182,7 @@ Status CapacityPermit::apply_permit(Transaction& transaction, bool is_controller
   abi::Claims permit;
   if (transaction.get_header().operation == abi::Operation::kApply && (needs_permit_ || is_controller)) {
     permit = abi::Claims(transaction.evidence);
-    if (!permit.is_empty()) RETURN_IF_ERROR(check_permit(permit, state, is_controller));
+    if (!permit.is_empty()) RETURN_IF_ERROR(check_permit(permit, state));
   }
   record_move(state, transaction, permit);
   transaction.send_write(map::kCapacityStateKey, map::encode_capacity_state(state));

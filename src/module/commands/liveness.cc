@@ -55,7 +55,10 @@ Status boot_daemon(Transaction& transaction, const Command& command, fb::DaemonT
     daemon.addresses.push_back(address.text);
   if (daemon.mark_in_on_boot && !daemon.is_in && check_flag_unset(transaction, "noin", daemon)) {
     // A boot waits for no check of capacity, so the controller marks the daemon in once that fits.
-    if (transaction.find_record(map::kMayOverfillKey) && daemon.weight > 0) {
+    const bool may_overfill =
+        transaction.find_record(map::kMayOverfillKey) ||
+        (daemon.fullness == fb::Fullness::Unreported && transaction.find_record(map::kUsageFactorKey));
+    if (may_overfill && daemon.weight > 0) {
       transaction.send_write(map::make_deferred_mark_in_key(daemon.id), concatenate_text(daemon.up_from_epoch));
     } else {
       daemon.is_in = true;

@@ -2,9 +2,12 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import json
 import os
 import signal
+import statistics
+import threading
 import time
 
 import pytest
@@ -13,6 +16,7 @@ from clustermap.peering import has_daemon_flag
 from clustermap.subscriber import Subscriber
 from harness import wait_until
 from harness.clustermapctl import Clustermapctl
+from harness.load import CommandSender
 from harness.modeled_disks import ModeledDisks
 from harness.restores import restore_cluster, save_backup
 from harness.runbooks import run_runbook
@@ -226,8 +230,7 @@ def test_limit_of_a_down_daemon_outlasts_a_restart_of_all_members(create_disks):
 
 def count_stored_groups(disks):
     """Nine daemons with one pool have four."""
-    items = disks.member.get("/v1/commands?limit=1000").json["items"]
-    return len({json.loads(item["body"])["name"] for item in items if '"usage.store"' in item.get("body", "")})
+    return len(list_stored_values(disks))
 
 
 def test_mark_in_at_a_boot_is_held_until_it_fits(create_cluster):
@@ -242,6 +245,57 @@ def test_mark_in_at_a_boot_is_held_until_it_fits(create_cluster):
         cluster.apply_command({"type": "daemon.reweight", "id": 9, "weight": 1})
         wait_until(lambda: disks.list_daemons()[9]["in"], "the mark-in")
         wait_until(lambda: not find_warning(disks, "mark_in_held"), "the end of the warning")
+
+
+def list_stored_values(disks):
+    """Returns the current values of `usage.store` by name."""
+    items = sorted(disks.member.get("/v1/commands?limit=1000").json["items"], key=lambda item: item["log_index"])
+    bodies = [json.loads(item["body"]) for item in items if '"usage.store"' in item.get("body", "")]
+    return {body["name"]: body["value"] for body in bodies}
+
+
+def test_mark_in_of_a_small_disk_is_held_although_no_other_can_overfill(create_cluster):
+    with contextlib.closing(Version2Disks(create_cluster(member_count=1))) as disks:
+        wait_until(lambda: count_stored_groups(disks) == 4, "the stored sizes")
+        disks.copy_bytes //= 4
+        wait_until(lambda: not list_stored_values(disks)["may_overfill"], "the smaller sizes")
+        disks.capacity_bytes[9] = disks.CAPACITY_BYTES // 20
+        disks.add_daemon(9, host="server0")
+        assert not disks.list_daemons()[9]["in"]
+        wait_until(lambda: find_warning(disks, "mark_in_held"), "the warning")
+
+
+@contextlib.contextmanager
+def repeat_forced_reweights(cluster, daemon_ids):
+    """Sends them without a pause, on one connection for each daemon."""
+    stop_event = threading.Event()
+
+    def send_reweights(daemon_id):
+        with CommandSender(cluster, daemon_id, cluster.admin_token) as sender:
+            for weight in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.cycle([1.001, 1])):
+                sender.resolve_command({"type": "daemon.reweight", "id": daemon_id, "weight": weight, "force": True})
+
+    with concurrent.futures.ThreadPoolExecutor(len(daemon_ids)) as executor:
+        futures = [executor.submit(send_reweights, daemon_id) for daemon_id in daemon_ids]
+        try:
+            yield
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+
+
+def test_hold_of_placement_ends_with_the_result_of_its_command(create_disks):
+    """Forced moves make most permits stale. A hold that lasted its maximum of 2 s would delay each next command."""
+    disks = create_disks()
+    disks.is_recovering = False
+    durations_s = []
+    with repeat_forced_reweights(disks.cluster, range(3, 9)):
+        for number in range(1, 22):
+            start_time = time.monotonic()
+            disks.cluster.resolve_command({"type": "daemon.reweight", "id": 0, "weight": 1 + number / 10_000})
+            durations_s.append(time.monotonic() - start_time)
+    assert statistics.median(durations_s) < 1.5, durations_s
 
 
 def test_daemons_that_fail_together_are_marked_out_in_one_epoch(create_disks):

@@ -602,6 +602,7 @@ class GuardedCommandsTest : public CapacityTest {
                 result.mutable_error()->set_code("unsafe_change");
                 result.mutable_error()->set_command_index(index);
               }
+              if (submitted_bodies.size() <= stale_submission_count) result.mutable_error()->set_code("stale_evidence");
               for (const auto& command : result.has_error() ? nlohmann::json::array() : commands)
                 apply_write(make_write(make_daemon(command["id"], kind == GuardedCommands::Kind::kMarkIn)), permit);
               on_reply(reply);
@@ -610,6 +611,7 @@ class GuardedCommandsTest : public CapacityTest {
 
   std::vector<std::string> submitted_bodies;
   DaemonId rejected_id = map::kNoDaemon;
+  size_t stale_submission_count = 0;
 };
 
 TEST_F(GuardedCommandsTest, HoldsOnlyTheCommandsThatDoNotFit) {
@@ -644,6 +646,17 @@ TEST_F(GuardedCommandsTest, RejectedCommandDelaysTheRestOfItsBatchOnlyOnce) {
   EXPECT_EQ(submitted_bodies.back(), R"({"id":1})");
   run_round(commands, {2, 3});
   EXPECT_EQ(submitted_bodies.back(), R"({"id":3})");
+}
+
+TEST_F(GuardedCommandsTest, StalePermitIsRenewedInTheSameRoundAFewTimes) {
+  add_pool({{10, {0}}});
+  analyze_reports({10, 0, 0, 0, 0, 0});
+  GuardedCommands commands = make_commands(GuardedCommands::Kind::kMarkOut);
+  stale_submission_count = 6;
+  run_round(commands, {1});
+  EXPECT_EQ(submitted_bodies.size(), 5);
+  run_round(commands, {1});
+  EXPECT_EQ(submitted_bodies.size(), 7);
 }
 
 TEST_F(CapacityTest, NamesWeightsThatContradictTheCapacity) {

@@ -356,7 +356,9 @@ TEST_F(CapacityPermitTest, BootLeavesTheMarkInToTheGuardIfADaemonMayOverfill) {
   pb::Command command = make_command(commands[0].body, kControllerPrincipal);
   const uint64_t move_index = map::read_capacity_state(map.records).move_index;
   command.set_evidence("M" + std::to_string(move_index - 1) + "\n");
-  EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, command)), "stale_evidence");
+  const pb::InvocationResult stale_result = map.run_operation(abi::Operation::kApply, command);
+  EXPECT_EQ(describe_result(stale_result), "stale_evidence");
+  EXPECT_EQ(stale_result.error().message(), abi::kStalePlacementMessage);
   command.set_evidence("M" + std::to_string(move_index) + "\n");
   EXPECT_EQ(describe_result(map.run_operation(abi::Operation::kApply, command)), "applied");
   EXPECT_TRUE(is_in(25));

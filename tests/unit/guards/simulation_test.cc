@@ -259,7 +259,7 @@ class Simulation {
     pb::CommandResult result;
     if (outcome.has_error()) *result.mutable_error() = outcome.error();
     result.set_request_id(command.request_id());
-    placement_hold_.record_result(result, now_);
+    placement_hold_.record_result(result.request_id(), result, now_);
     if (outcome.error().code() == ErrorCode::kStaleEvidence) {
       ++stale_count;
       return result;

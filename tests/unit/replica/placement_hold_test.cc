@@ -11,9 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // An empty `stale_message` means that the command was applied.
-pb::CommandResult make_result(const std::string& request_id, std::string_view stale_message = "") {
+pb::CommandResult make_result(std::string_view stale_message = "") {
   pb::CommandResult result;
-  result.set_request_id(request_id);
   if (!stale_message.empty())
     *result.mutable_error() = make_error(ErrorCode::kStaleEvidence, std::string(stale_message));
   return result;
@@ -21,21 +20,21 @@ pb::CommandResult make_result(const std::string& request_id, std::string_view st
 
 TEST(PlacementHold, LastsFromStalePlacementUntilEveryRequestHasAFinalResult) {
   PlacementHold hold;
-  hold.record_result(make_result("a", "daemon 1 was withdrawn"), 10ms);
+  hold.record_result("a", make_result("daemon 1 was withdrawn"), 10ms);
   EXPECT_FALSE(hold.is_active(10ms));
   for (const char* request_id : {"a", "b"})
-    hold.record_result(make_result(request_id, abi::kStalePlacementMessage), 20ms);
-  hold.record_result(make_result("a"), 30ms);
-  hold.record_result(make_result("b", "daemon 1 was withdrawn"), 30ms);
+    hold.record_result(request_id, make_result(abi::kStalePlacementMessage), 20ms);
+  hold.record_result("a", make_result(), 30ms);
+  hold.record_result("b", make_result("daemon 1 was withdrawn"), 30ms);
   EXPECT_TRUE(hold.is_active(30ms));
-  hold.record_result(make_result("b"), 40ms);
+  hold.record_result("b", make_result(), 40ms);
   EXPECT_FALSE(hold.is_active(40ms));
 }
 
 TEST(PlacementHold, LeavesAThirdOfTheTimeWhenRequestsNeverFinish) {
   PlacementHold hold;
   for (paxos::Duration now{}; now < 30s; now += 100ms) {
-    hold.record_result(make_result(std::to_string(now.count()), abi::kStalePlacementMessage), now);
+    hold.record_result(std::to_string(now.count()), make_result(abi::kStalePlacementMessage), now);
     EXPECT_EQ(hold.is_active(now), now % 3s < 2s) << now.count();
   }
 }
