@@ -154,6 +154,16 @@ CapacityGuard::Queue::iterator CapacityGuard::find_ready_request(Queue& queue) c
   });
 }
 
+void CapacityGuard::promote_shared_request(bool owns_generation) {
+  const bool is_bound_late = bound_task_start_ && now_ - *bound_task_start_ > kMaxBoundDelay;
+  if ((!owns_generation || is_bound_late) && turn_ == Turn::kNone && !has_ready_request(exclusive_requests_)) {
+    if (const auto request = find_ready_request(shared_requests_); request != shared_requests_.end()) {
+      add_to_queue(exclusive_requests_, std::move(*request));
+      shared_requests_.erase(request);
+    }
+  }
+}
+
 void CapacityGuard::start_work() {
   if (model_ == nullptr || is_suspended_) return;
   // Placing all PGs of a cell takes 0.7 s, for which the first request of a leadership would otherwise wait.
@@ -169,13 +179,7 @@ void CapacityGuard::start_work() {
 
   // The first exclusive permit that is applied gives this guard the generation.
   const bool owns_generation = capacity_state_.guard_id == guard_id_;
-  const bool is_bound_late = bound_task_start_ && now_ - *bound_task_start_ > kMaxBoundDelay;
-  if ((!owns_generation || is_bound_late) && turn_ == Turn::kNone && !has_ready_request(exclusive_requests_)) {
-    if (const auto request = find_ready_request(shared_requests_); request != shared_requests_.end()) {
-      add_to_queue(exclusive_requests_, std::move(*request));
-      shared_requests_.erase(request);
-    }
-  }
+  promote_shared_request(owns_generation);
   const bool has_exclusive_request = has_ready_request(exclusive_requests_);
   if (!judgement_deadline_ && turn_ != Turn::kAwaitingEarlierPermits && has_ready_request(previews_) &&
       (is_preview_next_ || !has_exclusive_request)) {

@@ -78,6 +78,8 @@ class CapacityGuard {
   static void add_to_queue(Queue& queue, Request request);
   Queue::iterator find_ready_request(Queue& queue) const;
   bool has_ready_request(Queue& queue) const { return find_ready_request(queue) != queue.end(); }
+  // Moves one to `exclusive_requests_` if the bound cannot answer it.
+  void promote_shared_request(bool owns_generation);
   void start_work();
   void start_bound_task(bool takes_requests);
   void start_judgement(Queue& queue);

@@ -36,6 +36,18 @@ PoolAnalysis sum_pgs(const PgAnalyzer::Pool& pool, EpochNumber& oldest_needed_ep
   return analysis;
 }
 
+void add_retired_classes(const RecordSet& records, std::set<std::string_view>& used_classes) {
+  records.scan_records(map::kTombstonePrefix, {}, [&](std::string_view, std::string_view value) {
+    const auto* tombstone = map::decode_record<fb::Tombstone>(value);
+    if (tombstone == nullptr) return true;
+    for (const fb::RetiredDisk* disk : *tombstone->disks()) {
+      if (!map::may_hold_placed_data(*disk->daemon())) continue;
+      for (const std::string_view name : map::list_data_classes(*disk->daemon())) used_classes.insert(name);
+    }
+    return true;
+  });
+}
+
 }  // namespace
 
 bool PgAnalysis::are_all_pgs_active() const {
@@ -76,15 +88,7 @@ void PgAnalyzer::set_inputs(RecordSet records, StatusTable table, EpochNumber ep
     for (const std::string_view name : map::list_data_classes(*daemon)) used_classes.insert(name);
     return true;
   });
-  records_.scan_records(map::kTombstonePrefix, {}, [&](std::string_view, std::string_view value) {
-    const auto* tombstone = map::decode_record<fb::Tombstone>(value);
-    if (tombstone == nullptr) return true;
-    for (const fb::RetiredDisk* disk : *tombstone->disks()) {
-      if (!map::may_hold_placed_data(*disk->daemon())) continue;
-      for (const std::string_view name : map::list_data_classes(*disk->daemon())) used_classes.insert(name);
-    }
-    return true;
-  });
+  add_retired_classes(records_, used_classes);
   for (const auto& [id, report] : table_.get_reports()) {
     const auto daemon = daemons_.find(id);
     if (daemon != daemons_.end() && daemon->second.up_from_epoch == report->up_from_epoch)

@@ -26,6 +26,11 @@ void place_pg(PoolPlacements& placements, const RecordSet& records, map::Topolog
   placements.is_updated[pg] = true;
 }
 
+bool has_location(const map::Topology& topology, DaemonId id, const map::DomainHashes& domains) {
+  const auto* daemon = map::TopologyViews(topology).blocks.find_daemon(id);
+  return daemon != nullptr && daemon->domains == domains;
+}
+
 }  // namespace
 
 std::vector<std::string_view> list_changed_keys(const RecordSet& previous, const RecordSet& current,
@@ -199,9 +204,7 @@ bool PlacementTable::update_pool(const RecordSet& records, const fb::Pool& pool,
     if (daemon == nullptr) continue;
     map::add_subset_daemon(moved_daemons, *daemon);
     max_weight = std::max(max_weight, daemon->weight);
-    const auto* previous =
-        has_moved_daemons ? map::TopologyViews(previous_topology->second).blocks.find_daemon(id) : nullptr;
-    has_new_location |= previous == nullptr || previous->domains != daemon->domains;
+    has_new_location |= !has_moved_daemons || !has_location(previous_topology->second, id, daemon->domains);
   }
   PoolPlacements& placements = pools_.at(pool.id());
   const uint32_t shard_count = map::get_draw_shard_count(pool);

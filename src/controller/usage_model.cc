@@ -34,6 +34,14 @@ DaemonSpan get_placed_ids(const PoolPlacements& placements, uint32_t pg, size_t 
   return placements.get_daemon_ids().subspan(pg * size, size);
 }
 
+void record_holder_change(UsageModel::HolderChange& change, const PgReport& report, DaemonSpan previous_ids) {
+  change.epoch = report.epoch;
+  change.time = report.time;
+  for (const DaemonId id : previous_ids) {
+    if (!contains_id(change.former_ids, id)) change.former_ids.push_back(id);
+  }
+}
+
 // A report without complete daemons, as during peering, keeps the previous holders. Only a holder can lower the size.
 UsageModel::Pool read_pg_reports(const PgAnalyzer& analyzer, const PgAnalyzer::Pool& pool,
                                  const UsageModel::Pool& previous) {
@@ -67,13 +75,7 @@ UsageModel::Pool read_pg_reports(const PgAnalyzer& analyzer, const PgAnalyzer::P
     if (ids.empty()) {
       ids = previous_ids;
     } else if (!std::ranges::is_permutation(ids, previous_ids)) {
-      const PgReport& report = *find_report();
-      UsageModel::HolderChange& change = result.holder_changes[pg];
-      change.epoch = report.epoch;
-      change.time = report.time;
-      for (const DaemonId id : previous_ids) {
-        if (!contains_id(change.former_ids, id)) change.former_ids.push_back(id);
-      }
+      record_holder_change(result.holder_changes[pg], *find_report(), previous_ids);
     }
     result.holder_ids.insert(result.holder_ids.end(), ids.begin(), ids.end());
     result.holder_offsets.push_back(result.holder_ids.size());
@@ -172,7 +174,8 @@ double compute_weighted_median(std::vector<std::pair<double, double>> samples) {
   double remaining_weight = 0;
   for (const auto& [value, weight] : samples) remaining_weight += weight / 2;
   for (const auto& [value, weight] : samples) {
-    if ((remaining_weight -= weight) <= 0) return value;
+    remaining_weight -= weight;
+    if (remaining_weight <= 0) return value;
   }
   return 0;
 }

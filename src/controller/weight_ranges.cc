@@ -88,21 +88,29 @@ void WeightRanges::list_draws(const map::BlockTopology& topology, uint64_t seed,
   });
 }
 
-WeightRanges::Candidates WeightRanges::list_candidates(const fb::Pool& pool, uint64_t seed, map::PgOverride entry) {
+void WeightRanges::Candidates::add_daemon(DaemonId id) {
+  if (std::ranges::count(ids, id) == 0) ids.push_back(id);
+}
+
+map::UsedDomains WeightRanges::add_override_candidates(Candidates& candidates, const fb::Pool& pool,
+                                                       const map::PlacementRule& rule, map::PgOverride entry) const {
   const std::string_view device_class = map::to_view(pool.device_class());
-  const map::PlacementRule rule(pool);
-  Candidates candidates;
-  const auto add_candidate = [&candidates](DaemonId id) {
-    if (std::ranges::count(candidates.ids, id) == 0) candidates.ids.push_back(id);
-  };
   map::UsedDomains override_domains(rule);
   for (const DaemonId id : entry.daemon_ids) {
     const Daemon& daemon = get_daemon(id);
     if (daemon.max_weight == 0) continue;
     if (!entry.is_pinned && !(has_class(daemon, device_class) && override_domains.can_add(daemon.domains))) continue;
-    add_candidate(id);
+    candidates.add_daemon(id);
     if (daemon.min_weight > 0) override_domains.add_domains(daemon.domains);
   }
+  return override_domains;
+}
+
+WeightRanges::Candidates WeightRanges::list_candidates(const fb::Pool& pool, uint64_t seed, map::PgOverride entry) {
+  const std::string_view device_class = map::to_view(pool.device_class());
+  const map::PlacementRule rule(pool);
+  Candidates candidates;
+  const map::UsedDomains override_domains = add_override_candidates(candidates, pool, rule, entry);
   if (override_domains.is_full()) return candidates;
 
   const map::BlockTopology& topology = get_topology(device_class);
@@ -117,7 +125,8 @@ WeightRanges::Candidates WeightRanges::list_candidates(const fb::Pool& pool, uin
     map::UsedDomains used_domains = override_domains;
     const auto add_candidates_until = [&](double score) {
       for (const Draw& draw : draws_) {
-        if (draw.min_score <= score && used_domains.can_add(draw.daemon->domains)) add_candidate(draw.daemon->id);
+        if (draw.min_score <= score && used_domains.can_add(draw.daemon->domains))
+          candidates.add_daemon(draw.daemon->id);
       }
     };
     for (const Draw& draw : draws_) {

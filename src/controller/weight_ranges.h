@@ -27,6 +27,8 @@ class WeightRanges {
   struct Candidates {
     UsageModel::DaemonIds ids{};
     float cutoff = 0;  // As in controller/score_cutoff.h, for the highest weights.
+
+    void add_daemon(DaemonId id);
   };
 
   // Returns one with `max_weight` 0 for an unknown id.
@@ -44,6 +46,9 @@ class WeightRanges {
     const map::BlockTopologyView::Daemon* daemon;
   };
 
+  // Returns the domains that the override fills with the lowest weights.
+  map::UsedDomains add_override_candidates(Candidates& candidates, const fb::Pool& pool, const map::PlacementRule& rule,
+                                           map::PgOverride entry) const;
   const map::BlockTopology& get_topology(std::string_view device_class);
   // Fills `draws_` with at least those whose `min_score` is below `score_limit`.
   void list_draws(const map::BlockTopology& topology, uint64_t seed, double score_limit);
