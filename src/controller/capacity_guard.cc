@@ -130,6 +130,12 @@ void CapacityGuard::judge_command(std::function<Writes()> list_writes, bool is_p
   add_request(is_preview ? previews_ : exclusive_requests_, std::move(request));
 }
 
+void CapacityGuard::end_turn(uint64_t turn_number) {
+  if (turn_ != Turn::kAwaitingOwnPermit || turn_number != turn_number_) return;
+  awaited_writes_.clear();
+  start_work();
+}
+
 void CapacityGuard::add_request(Queue& queue, Request request) {
   if (is_suspended_) {
     const auto is_repair = [this](const pb::Write& write) { return is_undecodable(state_.records, write.key()); };
@@ -264,6 +270,7 @@ void CapacityGuard::finish_judgement(Request request, const std::optional<Capaci
   const bool is_preview = request.query.is_preview();
   if (!is_preview) {
     turn_ = Turn::kAwaitingOwnPermit;
+    ++turn_number_;
     are_shared_requests_next_ = true;
   }
   if (!verdict) return request.on_answer(std::nullopt);
@@ -274,7 +281,7 @@ void CapacityGuard::finish_judgement(Request request, const std::optional<Capaci
   if (is_preview || !verdict->risk.empty()) return request.on_answer(Answer{verdict->risk});
   // A permit that is stale already still makes the leader hold other changes for the next attempt.
   if (move_index == capacity_state_.move_index) await_writes(request.query.writes());
-  request.on_answer(Answer{.evidence = encode_exclusive_permit(move_index)});
+  request.on_answer(Answer{.evidence = encode_exclusive_permit(move_index), .turn_number = turn_number_});
 }
 
 std::string CapacityGuard::encode_exclusive_permit(uint64_t move_index) const {

@@ -23,8 +23,9 @@ namespace clustermap::controller {
 class CapacityGuard {
  public:
   struct Answer {
-    std::string risk{};      // Empty if the change fits.
-    std::string evidence{};  // The permit, unless the request was a preview.
+    std::string risk{};        // Empty if the change fits.
+    std::string evidence{};    // The permit, unless the request was a preview.
+    uint64_t turn_number = 0;  // Of an exclusive permit that has a turn.
   };
   // Takes nullopt if the request has expired or the leadership has ended.
   using AnswerHandler = std::function<void(std::optional<Answer>)>;
@@ -50,6 +51,8 @@ class CapacityGuard {
   // For a command of the controller, which gets an exclusive permit. `list_writes` is called when it is judged, and
   // returns what the command would write then.
   void judge_command(std::function<Writes()> list_writes, bool is_preview, AnswerHandler on_answer);
+  // Call it once the log has rejected the command of that turn, so that no other waits for its writes.
+  void end_turn(uint64_t turn_number);
 
   // False if every change is known to fit, because no reported pool has data.
   bool needs_verdicts() const;
@@ -101,8 +104,9 @@ class CapacityGuard {
   Queue previews_;
   std::set<uint64_t> open_query_ids_;
   Turn turn_ = Turn::kNone;
-  bool are_shared_requests_next_ = false;                                         // They and the turns alternate.
-  bool is_preview_next_ = false;                                                  // Likewise.
+  uint64_t turn_number_ = 0;               // Of the latest turn that has had its judgement.
+  bool are_shared_requests_next_ = false;  // They and the turns alternate.
+  bool is_preview_next_ = false;           // Likewise.
   std::map<std::string, std::vector<AwaitedWrite>, std::less<>> awaited_writes_;  // By key, oldest first.
 
   std::optional<std::vector<std::string>> changed_keys_;  // Since the last task of the bound, if known.

@@ -139,7 +139,11 @@ void GuardedCommands::handle_verdict(const CommandBodies& group, bool is_preview
     for (const std::string& body : group) entries_.at(body).risk.clear();
     std::string body =
         group.size() == 1 ? group[0] : fmt::format(R"({{"type":"batch","commands":[{}]}})", fmt::join(group, ","));
-    return submit_(std::move(body), answer->evidence, [this, group](const auto& reply) { handle_reply(group, reply); });
+    return submit_(std::move(body), answer->evidence,
+                   [this, group, turn_number = answer->turn_number](const auto& reply) {
+                     if (!get_command_error(reply).code().empty()) guard_.end_turn(turn_number);
+                     handle_reply(group, reply);
+                   });
   } else if (group.size() == 1) {
     entries_.at(group[0]).risk = answer->risk;
     has_held_command_ = true;

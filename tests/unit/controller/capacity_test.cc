@@ -648,6 +648,21 @@ TEST_F(GuardedCommandsTest, RejectedCommandDelaysTheRestOfItsBatchOnlyOnce) {
   EXPECT_EQ(submitted_bodies.back(), R"({"id":3})");
 }
 
+TEST_F(GuardedCommandsTest, RejectedCommandEndsItsTurnAtOnce) {
+  add_pool({{10, {0}}});
+  analyze_reports({10, 0, 0, 0, 0, 0});
+  GuardedCommands commands = make_commands(GuardedCommands::Kind::kMarkOut);
+  rejected_id = 1;
+  const pb::Write write = make_write(make_daemon(1, /*is_in=*/false));
+  commands.set_commands({{R"({"id":1})", "1", write.key(), write.value()}}, now);
+  run_until([this] { return !submitted_bodies.empty(); });
+
+  const size_t judgement_count = guard.get_judgement_count();
+  guard.judge_command([] { return Writes(); }, /*is_preview=*/false, [](const auto&) {});
+  EXPECT_EQ(guard.get_judgement_count(), judgement_count + 1);
+  run_until([this] { return guard.is_idle(); });
+}
+
 TEST_F(GuardedCommandsTest, StalePermitIsRenewedInTheSameRoundAFewTimes) {
   add_pool({{10, {0}}});
   analyze_reports({10, 0, 0, 0, 0, 0});
