@@ -60,6 +60,7 @@ class RangedMap {
     }
     const map::Topology topology(records_, map::to_view(get_pool().device_class()));
     std::vector<map::DaemonList> placements;
+    placements.reserve(kPgCount);
     for (uint32_t pg = 0; pg < kPgCount; ++pg)
       placements.push_back(map::locate_pg(records_, topology, get_pool(), pg)->daemons);
     return placements;
@@ -81,6 +82,7 @@ TEST(WeightRangesTest, EveryCombinationOfWeightsSelectsOnlyCandidates) {
   for (uint32_t seed = 0; seed < 30; ++seed) {
     RangedMap map(seed, seed < 15 ? 24 : 480);
     std::vector<std::set<DaemonId>> candidates;
+    candidates.reserve(kPgCount);
     for (uint32_t pg = 0; pg < kPgCount; ++pg) candidates.push_back(map.list_candidates(pg));
     for (int round = 0; round < 20; ++round) {
       const auto placements = map.place_pgs([&](DaemonId) { return map.draw_share(); });

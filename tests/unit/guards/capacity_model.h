@@ -60,8 +60,8 @@ class DiskModel {
       const bool is_peering = placed_ids != pg.holder_ids && random_() % 100 < peering_percent;
       for (const DaemonId id : pg.holder_ids) copy_bytes[id] += static_cast<double>(pg.shard_bytes);
       for (const DaemonId id : placed_ids) {
-        if (!pg.holder_ids.contains(id) && !is_peering)
-          copy_bytes[id] += static_cast<double>(pg.shard_bytes / 4 * (id % 4));
+        const uint64_t copied_bytes = pg.shard_bytes / 4 * (id % 4);
+        if (!pg.holder_ids.contains(id) && !is_peering) copy_bytes[id] += static_cast<double>(copied_bytes);
       }
       if (!placement.primary) return;
       PgStatus& status = *reports[*placement.primary].add_pgs();
