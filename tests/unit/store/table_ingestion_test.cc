@@ -16,7 +16,7 @@ Rows read_rows(const RocksTables& tables, Table table) {
   return rows;
 }
 
-std::shared_ptr<const WriteBatch> make_batch(std::deque<Mutation> mutations, std::optional<Rows> records = {}) {
+std::shared_ptr<const WriteBatch> make_batch(std::deque<Mutation> mutations, const std::optional<Rows>& records = {}) {
   const auto batch = std::make_shared<WriteBatch>(WriteBatch{.mutations = std::move(mutations)});
   if (records) batch->records.emplace();
   for (const auto& [key, value] : records.value_or(Rows())) batch->records->put_record(key, value);
