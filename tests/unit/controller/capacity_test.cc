@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -554,6 +555,8 @@ TEST_F(CapacityTest, PlacesNoPoolWithoutDataAndNoMorePgsThanTheLimit) {
   for (const pb::Write& write : pool_writes) apply_write(write);
   analyze_reports({700, 150, 150, 150, 150, 150});
   EXPECT_EQ(judge_writes({make_move(1, {2})}), "capacity cannot be checked with more than 2097152 PGs");
+  // Known issue A12: a change that fits is refused too.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(judge_writes({make_move(1, {2})}), ""), "2097152 PGs");
 }
 
 TEST_F(CapacityTest, CancelledJudgementLeavesTheNextOneRight) {
