@@ -14,3 +14,9 @@ None of these has had an attempt at a fix. Each has a row in the README's [known
 
 **What failed in the tests.** T1 needs about 300 reweights in the poison's submission: with 24, it was rejected in 40 of 40 attempts, which serves as
 the control. T5 does not show after a first restore from a cache, whose ids followed the clock.
+
+## T7: slow commands after a site's failure
+
+Found by a model repairing the tests. With both releases side by side on an overloaded machine, the demo's slowest commit took 37 s, against 12 s in 0.6. On an idle
+machine, one run of 0.7 had 22.7 s, with a p99 of 7.5 s that includes the restart of all members. Fences were alike in both. The guess is that changes of placement
+queue for exclusive permits while the pools lack failure domains. It is not traced, and has no test.
